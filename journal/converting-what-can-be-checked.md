@@ -39,6 +39,9 @@ The second option was the plan. But a fleet that spreads its checkpoints with `k
 The third uses a date that is inside the listing, which no copy changes. A copy can only make the format file seem later, and that keeps more.
 `TestAnAdditionThatAnEarlierConversionLeftAsCacheIsKept` now runs with and without such a copy, from formats 3 and 4, and still demands that a later addition stays cache.
 
+A third date narrows the gap. A file's mark is made when the machine first stores the file, and no pull moves it, so an addition whose mark is older than the format file is kept too.
+A first attempt to reproduce the loss failed, and showed that a listing on the disk keeps its date when it is saved again. The listing must be lost first.
+
 A private addition had no listing, so it has no date. All are kept from format 3. From format 4 none is: 0.2.0 left as cache only those that an origin lists.
 
 ## Why one old test cannot come back
@@ -47,6 +50,17 @@ A private addition had no listing, so it has no date. All are kept from format 3
 It passed because the adder's small files had second names in the store. Those are cache, and eviction removes them. `TestWhatMayHaveBeenAddedIsKept` builds that adder's folder, which then has the puller's records.
 A conversion sees one folder, so it treats both alike. One of the two tests must fail, and only keeping is safe.
 The successor demands the old result for formats 3 and 4. For formats 1 and 2 it demands that the puller keeps the files, that `kettle rm` frees them there, and that the adder's copy stays.
+
+## Grants
+
+The first conversion ended only the grants that a gated repository's pictures could have earned. That left two leaks: a copy of a history kept the grant that 0.3.0 had given it, and the log kept each short password's plain hash.
+Neither can be picked out. A false grant looks like a true one, a hash does not show a password's length, and a node with no listing cannot tell a registry's name from a hub's.
+
+| Option | Result |
+|---|---|
+| Keep the grants for outages, but not as proof of the first-byte check | The copy's token still gets the files in an outage |
+| Remove only the fingerprints under names that the node has listed from a registry or store | Every node heard the refusals, and most have no such listing |
+| **End all grants to credentials, and keep fingerprints only under hub names that the node has listed** | Chosen. With no grant left anywhere, the refusals that go overrule nothing. Each token needs its origin once after the upgrade. |
 
 ## What cannot be converted
 
@@ -58,3 +72,6 @@ It gives no wrong answer: a pull of the URL waits while the server is down. One 
 0.3.0 served a folder of format 3 as it was if its disk took no writes. An unconverted folder now has public files that should be private, and records that the daemon no longer reads.
 To serve it, every step would need a second form that works in memory. So the node exits, and names the step. A full disk first gives up cache.
 The cost is that a keeper on a read-only disk is away until its folder is copied to a sound one.
+
+At first the format was raised before anything had checked for room. On a full disk with no cache, even a plain folder of 0.3.0 then failed at its roster, and neither release could start to remove a kept file.
+Now a trial write of the room that the remaining steps need comes first. A disk with between 4 and 256 KiB free and no cache used to convert, and is now left to the earlier release.

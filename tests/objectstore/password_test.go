@@ -1,16 +1,13 @@
 package objectstore
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const shortPassword = "hunter22"
@@ -80,9 +77,6 @@ func TestAnUpgradeRemovesThePlainHashOfAShortPassword(t *testing.T) {
 	n.Stop()
 	hash := s.grantedFingerprint(n)
 	n.Upgrade()
-	var bug error
-	if strings.Contains(s.accessLog(n), hash) {
-		bug = errors.New("the log of access still has the hash")
-	}
-	knownissue.Expect(t, bug)
+	s.keepsSecret(n, hash)
+	s.pull(s.withPassword(n, "ann", shortPassword), n, checkpoint).ends(0, want)
 }

@@ -16,7 +16,7 @@ import (
 
 func TestAnUpgradeOpensNothingPrivateAndCostsNoCopy(t *testing.T) {
 	eachFormat(t, func(t *testing.T, commit string) {
-		const denied = 4
+		const denied, unavailable = 4, 5
 		secret, public := model("org/secret"), model("org/public")
 		secret.Access, secret.Tokens = hub.Private, []string{"owner", "revoked"}
 		secret.Files[1].Content, public.Files[1].Content = "secret", "public"
@@ -40,8 +40,8 @@ func TestAnUpgradeOpensNothingPrivateAndCostsNoCopy(t *testing.T) {
 
 		lift := c.Inject(hub.Fault{Kind: hub.Outage})
 		n.Upgrade()
-		// The fingerprints of format 1 were of another kind, so its callers need the hub once.
-		if r := pull("owner", secret.Name); (r.Code == 0) != (commit == cluster.Format2) {
+		// No grant of an earlier format can be checked, so its callers need the hub once.
+		if r := pull("owner", secret.Name); r.Code != unavailable {
 			t.Errorf("in an outage, the owner's pull ended with %+v", r)
 		}
 		if r := pull("revoked", secret.Name); r.Code == 0 {
@@ -55,7 +55,7 @@ func TestAnUpgradeOpensNothingPrivateAndCostsNoCopy(t *testing.T) {
 		if r := pull("", bait.Name); r.Code != denied {
 			t.Errorf("the pull of a repository that only lists the digest ended with %+v", r)
 		}
-		sampled := map[string]int64{cluster.Format1: 1}[commit] // The hub gives no _id, so a token with no grant reads one byte.
+		const sampled = 1 // The hub gives no _id, so a token with no grant reads one byte.
 		if sent := c.Hub.Sent(cluster.Site) - before; sent > sampled {
 			t.Errorf("the hub sent %d bytes of what was stored", sent)
 		}

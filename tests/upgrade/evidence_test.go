@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -33,14 +32,11 @@ func TestAnOldGrantIsNoProofForACopyOfAHistory(t *testing.T) {
 	}
 	n.Stop()
 	n.Upgrade()
-	if code := pull("late"); code != denied {
-		t.Errorf("the pull with a token that has no grant exits %d", code)
+	for _, token := range []string{"late", "early"} {
+		if code := pull(token); code != denied {
+			t.Errorf("the pull of the copy with the token %q exits %d", token, code)
+		}
 	}
-	var bug error
-	if pull("early") == 0 {
-		bug = errors.New("the token that the earlier release let in still gets the first repository's weights")
-	}
-	knownissue.Expect(t, bug)
 }
 
 // leftAsCache upgrades a stopped node, and returns an error unless it then keeps an addition.

@@ -99,7 +99,7 @@ func (s *fullSite) check() {
 	kettle(last, 0, "pull", s.added, "--to", "added")
 	last.Run(0, "cmp", "added/w.bin", filepath.Join(first.Home, "folder/w.bin"))
 	last.Run(0, "cmp", kettle(last, 0, "pull", s.ordered, "--to", "ordered").Stdout, filepath.Join(first.Home, "ordered.bin"))
-	if more := s.Hub.Sent(cluster.Site) - sent; more > 0 {
+	if more := s.Hub.Sent(cluster.Site) - sent; more > 1 { // The hub gives no _id, so the owner's token reads one byte.
 		s.Errorf("the hub sent %d bytes of what was stored", more)
 	}
 }

@@ -75,19 +75,19 @@ func (s *Service) lookUpAtOrigin(ctx context.Context, target source.Target, toke
 
 // isKnownReader reports whether some node has a grant for a credential and a commit, even one that has ended.
 func (s *Service) isKnownReader(ctx context.Context, l source.Listing, credential Credential, file source.Key) bool {
-	if s.gate.hasHad(l, credential) {
+	q := wire.Question{Kind: wire.FindReader, Target: l.Target(), Hub: s.cfg.HubName, Credential: credential, Owner: l.Scope(), Key: file}
+	if len(s.gate.reader(q).Owned) > 0 {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, readerPatience)
 	defer cancel()
-	q := wire.Question{Kind: wire.FindReader, Target: l.Target(), Hub: s.cfg.HubName, Credential: credential, Owner: l.Scope(), Key: file}
 	answer, err := s.ask(ctx, q, "", freshness{since: time.Now()}, func(string) {})
 	return err == nil && answer.Ownership != nil && len(answer.Ownership.Owned) > 0
 }
 
-// reader answers wire.FindReader.
+// reader answers wire.FindReader. A grant that has ended proves nothing, since it may be older than the reading of first bytes.
 func (g *gate) reader(q wire.Question) *wire.Ownership {
-	if _, ever := g.standing(ledger.Caller(q.Target, q.Credential)).Granted(q.Owner); ever {
+	if at, _ := g.standing(ledger.Caller(q.Target, q.Credential)).Granted(q.Owner); !at.IsZero() {
 		return &wire.Ownership{Owned: []source.Key{q.Key}}
 	}
 	return &wire.Ownership{}

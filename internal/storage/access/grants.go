@@ -1,12 +1,12 @@
 package access
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -141,26 +141,18 @@ func (l *Ledger) Suspend(at time.Time, subjects ...Subject) error {
 	})
 }
 
-// EndGrants durably ends every caller's grants for the scopes that ends chooses. It works on a full disk, where the next start
-// finds the log out of date and ends all grants.
-func (l *Ledger) EndGrants(ends func(scope Owner) bool) error {
-	err := l.change(func() {
-		for subject, s := range l.standings {
-			for _, g := range s.Grants {
-				if !g.At.IsZero() && ends(g.Scope) {
-					l.grant(subject, Grant{Scope: g.Scope})
-					l.save(subject)
-					l.advance = true
-				}
-			}
-		}
-	})
+// ForgetCredentials ends the grants of every caller who has a credential, and rewrites the log without those callers. Under the spared
+// names it keeps their refusals, and that they have had grants.
+func (l *Ledger) ForgetCredentials(spared map[Owner]bool) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	if marked := !l.advance && !l.unsynced; marked && errcode.Is(err, errcode.NoSpace) {
-		return nil
-	}
-	return err
+	hasCredential := func(s Subject) bool { return s.Credential != [16]byte{} }
+	l.mu.Lock()
+	l.endGrants(hasCredential)
+	maps.DeleteFunc(l.standings, func(s Subject, _ standing) bool { return hasCredential(s) && !spared[s.Name] })
+	l.mu.Unlock()
+	l.advanceSerial() // So an older log, if it comes back, opens nothing.
+	return errors.Join(l.renameMarks(), l.rewrite())
 }
 
 func (l *Ledger) grant(subject Subject, g Grant) {

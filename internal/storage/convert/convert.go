@@ -55,7 +55,7 @@ var replacements = []step{
 	// From here on the folder is at least as format 4 left it.
 	{"its receipts", 5, reframeReceipts},
 	{"its URLs with a query", 5, closeSecretQueries},
-	{"its grants", 5, endUncheckedGrants},
+	{"its grants", 5, forgetCredentials},
 	{"its directory of machines", 5, convertMachines},
 }
 

@@ -5,30 +5,28 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 )
 
-// endUncheckedGrants ends the grants that may open more than the hub has allowed.
+// forgetCredentials ends every grant to a token or a password, and removes the fingerprints that are not known to be of hub tokens.
 //
-// A gated repository may show its cards and pictures to any login. If the hub gave the repository an identifier, format 3 saved
-// such a pull as a grant for the whole repository. Format 4 kept those grants, and copied them between machines. They look like
-// any reader's, so a grant survives only if a listing here shows that it is of another kind.
-func endUncheckedGrants(f Folder) error {
+// No such grant can be checked. Format 3 saved a pull of a gated repository's pictures as a grant for the whole repository. Up to
+// format 4, a copy of a history got a grant for the original's files, and a short password had a fingerprint that anybody can test
+// guesses against. Every node of the fleet ends its grants, so the refusals that overruled those grants can go too.
+func forgetCredentials(f Folder) error {
 	listings, err := openCatalog(f)
 	if err != nil {
 		return err
 	}
-	sound := map[source.Owner]bool{}
-	for item := range listings.All() { // A listing that cannot be read spares no grant.
-		wholeRepository := item.Realm != "" && (item.Nested() || item.Origin() == source.HubOrigin && !item.Showcase())
-		if !wholeRepository {
-			sound[item.Scope()] = true
+	onHub := map[access.Owner]bool{} // A token that has pulled one of these by name may still pull it by identifier.
+	for item := range listings.All() {
+		for _, commit := range item.Commits() {
+			if commit.Origin() == source.HubOrigin {
+				name := access.Everyone(commit)
+				onHub[name.Name], onHub[access.Showcases(name).Name] = true, true
+			}
 		}
 	}
-	cfg := access.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Has, Remembers: listings.Any}
-	for _, r := range f.Store.Inventory() {
-		cfg.Files = append(cfg.Files, r.Key)
-	}
-	ledger, err := access.Open(cfg)
+	ledger, err := access.Open(access.Config{FS: f.FS, Data: f.Data, Files: f.Store.Keys(), Stored: f.Store.Has, Remembers: listings.Any})
 	if err != nil {
 		return err
 	}
-	return ledger.EndGrants(func(scope source.Owner) bool { return !sound[scope] })
+	return ledger.ForgetCredentials(onHub)
 }
