@@ -73,7 +73,7 @@ func (s *Service) lookUpAtOrigin(ctx context.Context, target source.Target, toke
 	return l, nil
 }
 
-// isKnownReader reports whether some node has a grant for a credential and a commit, even one that has ended.
+// isKnownReader reports whether some node has a grant for a credential and a commit that has not ended.
 func (s *Service) isKnownReader(ctx context.Context, l source.Listing, credential Credential, file source.Key) bool {
 	q := wire.Question{Kind: wire.FindReader, Target: l.Target(), Hub: s.cfg.HubName, Credential: credential, Owner: l.Scope(), Key: file}
 	if len(s.gate.reader(q).Owned) > 0 {
