@@ -273,7 +273,9 @@ func TestTwoHubsBehindOneHostAndPortShareNoListings(t *testing.T) {
 	}
 	server := httptest.NewServer(hubs)
 	t.Cleanup(server.Close)
-	serve := func(path string) *cluster.Node { return s.Me().With("KETTLE_HUB_NAME=").Serve("--hub", server.URL+path) }
+	serve := func(path string) *cluster.Node {
+		return s.Me().With("KETTLE_HUB_NAME=").Serve("--hub", server.URL+path)
+	}
 	ours, _, theirs := serve("/ours"), serve("/ours/"), serve("/theirs")
 	s.Settle()
 	s.pull(theirs, repo)
