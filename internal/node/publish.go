@@ -255,8 +255,16 @@ func (n namesHost) Held(files []source.Entry) (bytes int64) {
 // Has implements names.Host.
 func (n namesHost) Has(files []source.Entry) bool { return keptStore(n).Has(files) }
 
-// Files implements names.Host. Every pull and every addition leaves its list in the catalog.
-func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
+// Files implements names.Host.
+func (n namesHost) Files(b wire.Binding) []source.Entry {
+	if files := n.CatalogFiles(b); files != nil {
+		return files
+	}
+	return n.mirrored(b)
+}
+
+// CatalogFiles implements names.Host. Every pull and every addition leaves its list in the catalog.
+func (n namesHost) CatalogFiles(b wire.Binding) (files []source.Entry) {
 	n.catalog.Search(source.Target{ID: b.ID}, func(item catalog.Item) bool {
 		if published.Describes(item.Files, b) {
 			files = item.Files
@@ -269,9 +277,6 @@ func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
 		}
 		return files != nil
 	})
-	if files == nil {
-		return n.mirrored(b)
-	}
 	return files
 }
 

@@ -170,6 +170,14 @@ func (g *Group) adopt(id recordID, contents *Contents, unread error) {
 	}
 }
 
+// Restore takes in a record that the caller has rebuilt, because the disk has lost it. Its files are protected at once, as after Load,
+// and the caller should save the record again.
+func (r *Records[R]) Restore(owner Owner, value R) {
+	g := r.group
+	g.adopt(recordID{r.folder, owner}, value.Contents(), nil)
+	g.with(owner, func(c *keptCopy) { g.loseRecord(c, r.folder) })
+}
+
 // Save makes an owner's record durable, evicting cache if the disk is full. It does nothing for a copy that has been released.
 // Calls for one owner must not overlap.
 func (r *Records[R]) Save(ctx context.Context, owner Owner, value R) error {

@@ -73,7 +73,11 @@ func openCopies(s *Service, drained bool) (*copies, error) {
 		Remedy: "the record lists a published release, and is repaired as soon as another keeper answers",
 	})
 	c.promises, c.proposals = keep.NewRecords[promise](c.kept, promiseFolder), keep.NewRecords[proposalRecord](c.kept, proposalFolder)
-	return c, c.load()
+	if err := c.load(); err != nil {
+		return nil, err
+	}
+	c.restorePromises()
+	return c, nil
 }
 
 // isUnbound reports whether the copy has been kept only for proposals so far.
@@ -378,12 +382,15 @@ func (c *copies) settle(key uint64, b wire.Binding) (ended *endedCopy) {
 		if bound && (k.relied || !k.isUnbound()) {
 			ended = &endedCopy{b, s.Files}
 		}
-		defer c.retract()
+		defer c.retract(key)
 	case live && lacksPromise && !awaitsConfirmation:
 		relied := k.relied
 		k.binding, k.relied = b, true
 		c.mu.Unlock()
 		err := c.promises.Save(c.service.ctx, key, promise{b, s.Files})
+		if err == nil {
+			c.writeReceipt(key)
+		}
 		defer c.service.host.KeptChanged()
 		c.mu.Lock()
 		k.promiseIsCurrent, k.relied, k.saveProblem = err == nil && k.binding == b, relied || err == nil, err
@@ -398,8 +405,9 @@ func (c *copies) forget(key uint64) {
 	delete(c.byKey, key)
 }
 
-// retract removes the records of the copies that have been forgotten. The caller holds promising.
-func (c *copies) retract() {
+// retract removes the receipt of a copy that has been forgotten, and the records of all such copies. The caller holds promising.
+func (c *copies) retract(key uint64) {
+	c.removeReceipt(key)
 	c.kept.Erase()
 	c.service.host.KeptChanged()
 }
@@ -418,7 +426,7 @@ func (c *copies) giveUp(key uint64, spare func(*keptCopy) bool) {
 	b := k.binding
 	c.mu.Unlock()
 	c.service.cfg.Log.Info("giving up a spare copy of a published release", "name", b)
-	c.retract()
+	c.retract(key)
 	signal(c.service.wake)
 }
 

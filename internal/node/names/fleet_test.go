@@ -326,6 +326,8 @@ func (m *machine) Has(some []source.Entry) bool {
 	return get(m, &m.cache) != nil && !slices.ContainsFunc(some, func(e source.Entry) bool { return e.Path == missing })
 }
 
+func (m *machine) CatalogFiles(b wire.Binding) []source.Entry { return m.Files(b) }
+
 func (m *machine) Files(wire.Binding) []source.Entry {
 	if m.onSearch != nil {
 		m.onSearch()

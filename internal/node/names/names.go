@@ -105,6 +105,8 @@ type Host interface {
 	Held(files []source.Entry) int64
 	// Files returns a binding's list of files if the node has come across it, and otherwise nil.
 	Files(b wire.Binding) []source.Entry
+	// CatalogFiles is Files for a list that the catalog has as it is. It may be called before the node runs.
+	CatalogFiles(b wire.Binding) []source.Entry
 	// KeptChanged says that the node has promised or given up a copy, or has begun or ceased to be drained.
 	KeptChanged()
 	// Traded returns those of some files that neighbours are downloading.
