@@ -25,6 +25,9 @@ The first rule was tried only on made-up folders. With transformers 5.17 and saf
 - **It refused two folders that transformers loads.** A save in one file leaves the index of an earlier sharded save, and a download of `*.json` and `*.safetensors` brings `pytorch_model.bin.index.json`.
   Excusing every index that has none of its shards would pass a trainer that writes its index first. So the same model must also be there in another form.
 
+- **It passed all shards without their index**, which transformers cannot load. But GGUF splits, `consolidated-…` files and the shards of torch.distributed.checkpoint need no index.
+  So an index is demanded only of a whole series that has the name which transformers or diffusers give it, and lies beside a `config.json`, which they write first. Anyone else who writes just that must name the index with `--exclude`.
+
 A folder that has only its `config.json` so far still passes, as does a save that is halfway through replacing an earlier one in place.
 
 ## Parts

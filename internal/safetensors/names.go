@@ -16,6 +16,8 @@ var (
 	temporaryName = regexp.MustCompile(`^\.tmp[0-9A-Za-z]{6}$`)
 	// shardPath has the stem, the shard's number, the number of shards and the extension.
 	shardPath = regexp.MustCompile(`^(.*)-([0-9]{5})-of-([0-9]{5})(\.safetensors|\.gguf)$`)
+	// pretrainedStem is the stem that transformers and diffusers give their shards. It has the model's name, and any variant such as .fp16.
+	pretrainedStem = regexp.MustCompile(`^(model|diffusion_pytorch_model)(\.[^.]+)?$`)
 	// indexName has the model's name without that of its framework, and the extension of the shards.
 	indexName = regexp.MustCompile(`^(?:pytorch_|tf_|flax_)?(.+)(\.[^.]+)\.index\.`)
 )
@@ -51,10 +53,9 @@ type series struct {
 	length          int
 }
 
-// ImpliedShards yields all paths of each numbered series that has fewer shards than its names say. Writers save the index last, so
-// only the numbers show such a save to be unfinished. A folder with an index of safetensors shards yields none, since its index decides.
-func ImpliedShards(paths []string) iter.Seq[string] {
-	var all []series
+// unindexedSeries returns the numbered series among some paths, and the numbers that each has. It leaves out the folders that have
+// an index of safetensors shards, since there the index decides.
+func unindexedSeries(paths []string) (all []series, numbers map[series][]int) {
 	numbers, indexed := map[series][]int{}, map[string]bool{}
 	for _, file := range paths {
 		if IsIndex(file) && strings.Contains(path.Base(file), ".safetensors.") {
@@ -69,9 +70,39 @@ func ImpliedShards(paths []string) iter.Seq[string] {
 			numbers[s] = append(numbers[s], number)
 		}
 	}
+	return slices.DeleteFunc(all, func(s series) bool { return indexed[path.Dir(s.stem)] }), numbers
+}
+
+// MissingIndexes returns the path of each index that transformers or diffusers would have written last, and that some sorted paths lack.
+// Other writers number their shards and need no index. So only a whole series counts that has those libraries' name, lies beside
+// a config.json, and has no single file of the same model beside it.
+func MissingIndexes(paths []string) (indexes []string) {
+	has := func(file string) bool {
+		_, found := slices.BinarySearch(paths, file)
+		return found
+	}
+	all, numbers := unindexedSeries(paths)
+	for _, s := range all {
+		folder, name := path.Dir(s.stem), pretrainedStem.FindStringSubmatch(path.Base(s.stem))
+		isWhole := s.length > 1 && len(numbers[s]) == s.length && slices.Min(numbers[s]) == 1
+		if name == nil || s.extension != ".safetensors" || !isWhole || !has(path.Join(folder, "config.json")) {
+			continue
+		}
+		model, variant := path.Join(folder, name[1]), name[2]
+		if !has(model+".safetensors") && !has(s.stem+".safetensors") {
+			indexes = append(indexes, model+".safetensors.index"+variant+".json")
+		}
+	}
+	return indexes
+}
+
+// ImpliedShards yields all paths of each numbered series that has no index, and fewer shards than its names say. Writers save the
+// index last, so only the numbers show such a save to be unfinished.
+func ImpliedShards(paths []string) iter.Seq[string] {
+	all, numbers := unindexedSeries(paths)
 	return func(yield func(string) bool) {
 		for _, s := range all {
-			if indexed[path.Dir(s.stem)] || len(numbers[s]) >= s.length {
+			if len(numbers[s]) >= s.length {
 				continue
 			}
 			first := min(slices.Min(numbers[s]), 1) // Some writers count from 0.

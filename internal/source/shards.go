@@ -15,8 +15,8 @@ type Shards struct {
 	Filter Filter `json:"filter,omitzero" cbor:"2,keyasint,omitzero"`
 }
 
-// CheckShards returns an error if a release lacks a shard that an index names, or that the numbers of other shards imply, unless every
-// part's filter leaves that shard out. Paths are the release's files, sorted. A release that is published whole is one part.
+// CheckShards returns an error if a release lacks a shard that an index names, a shard that the numbers of others imply, or the index that
+// its shards need, unless every part's filter leaves that file out. Paths are the release's files, sorted. A whole release is one part.
 func CheckShards(parts []Shards, paths []string) *errcode.Error {
 	isWanted := func(shard string) bool {
 		_, present := slices.BinarySearch(paths, shard)
@@ -37,6 +37,12 @@ func CheckShards(parts []Shards, paths []string) *errcode.Error {
 		if isWanted(shard) {
 			return errcode.New(errcode.Invalid, "the shard %q is missing from its numbered series, so nothing was published; "+
 				"publish again once the save has finished, or leave out that shard with --exclude (in every part, if there are parts)", shard)
+		}
+	}
+	for _, index := range safetensors.MissingIndexes(paths) {
+		if isWanted(index) {
+			return errcode.New(errcode.Invalid, "the index %q is missing, and the shards cannot be loaded without it, so nothing was published; "+
+				"publish again once the save has finished, or name that index with --exclude (in every part, if there are parts)", index)
 		}
 	}
 	return nil

@@ -98,3 +98,25 @@ func TestALeftoverIndexIsPublishedOnlyBesideTheSameModelInAnotherForm(t *testing
 		f.refused(invalid, n, "publish "+f.write(sharded(append(others, shardIndex)...))+" team/policy@v2", "an index names", "missing")
 	}
 }
+
+func TestAllShardsOfAPretrainedModelAreNotPublishedWithoutTheirIndex(t *testing.T) {
+	const config, first, second = "unet/config.json", "unet/model-00001-of-00002.safetensors", "unet/model-00002-of-00002.safetensors"
+	f := start(t, 2, 0)
+	n := f.here[0]
+	unindexed := f.write(sharded(config, first, second))
+	f.kettle(0, n, "publish", unindexed, "team/policy@excluded", "--exclude", shardIndex)
+	f.refused(invalid, n, "publish "+unindexed+" team/policy@v2 --keep 1", shardIndex, "missing")
+	inParts := func(want int, files map[string][]byte) {
+		t.Helper()
+		for _, wait := range []func() cluster.Result{startPart(n, f.write(files), "1/2"), startPart(f.here[1], f.write(sharded(second)), "2/2")} {
+			if r := wait(); r.Code != want || want != 0 && !strings.Contains(r.Stderr, shardIndex) {
+				t.Fatalf("a part ends with %+v", r)
+			}
+		}
+	}
+	files := sharded(config, first)
+	inParts(invalid, files)
+	f.wantTags(n, "excluded")
+	files[shardIndex] = []byte(`{"weight_map":{"a":"model-00001-of-00002.safetensors","b":"model-00002-of-00002.safetensors"}}`)
+	inParts(0, files)
+}
