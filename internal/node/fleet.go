@@ -32,7 +32,7 @@ type fleetEnds struct {
 
 func newFleetEnds(n *Node) *fleetEnds {
 	post := func(m wire.Message) { n.loop.Post(func() { n.core.Send(m) }) }
-	return &fleetEnds{issuer: fleet.NewIssuer(n.cfg.Site, post), responder: fleet.NewResponder(n.loop.Queue, n, post)}
+	return &fleetEnds{issuer: fleet.NewIssuer(n.cfg.Site, post), responder: fleet.NewResponder(n.loop.Queue, responderHost{n}, post)}
 }
 
 // heard implements core.Config.Operations.

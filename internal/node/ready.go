@@ -15,6 +15,9 @@ import (
 // probeFile is written and removed again to see whether the disk works.
 const probeFile = "probe"
 
+var errStuckWatcher = errors.New("a `kettle watch` on this machine cannot store the next version, so its program stays on an old one; " +
+	"free some space (`kettle ls` says what takes it), raise --quota, or check the disk")
+
 // Ready returns why the node could not take part in a release now, or nil. A rolling restart moves to the next machine
 // once this one is ready, so Ready must notice everything that a restart can break. It does not check the hub, which
 // fails for all machines at once while they can still serve each other. The error may be shown to anyone.
@@ -36,9 +39,8 @@ func (n *Node) Ready(ctx context.Context) error {
 	if n.table.Rejoining() {
 		return errors.New("this node has just started, and has yet to catch up with the voters on published names")
 	}
-	if n.Holds().HasStuckWatcher() {
-		return errors.New("a `kettle watch` on this machine cannot store the next version, so its program stays on an old one; " +
-			"free some space (`kettle ls` says what takes it), raise --quota, or check the disk")
+	if ofOperator, _ := n.Holds().HasStuckWatcher(); ofOperator { // Other users must not be able to stall a rollout.
+		return errStuckWatcher
 	}
 	// A write to a frozen disk cannot be interrupted. All callers share one, so only one goroutine is ever stuck.
 	probe := n.diskProbe.DoChan("", func() (any, error) { return nil, probeDisk(n.cfg.Data) })
@@ -48,6 +50,18 @@ func (n *Node) Ready(ctx context.Context) error {
 	case <-ctx.Done():
 		return errors.New("the disk of the data folder does not answer; check that it is not frozen or overloaded")
 	}
+}
+
+// responderHost implements fleet.Host.
+type responderHost struct{ *Node }
+
+// Ready is [Node.Ready] for `kettle nodes`, which also tells of the stuck watchers of users.
+func (h responderHost) Ready(ctx context.Context) error {
+	err := h.Node.Ready(ctx)
+	if _, ofUser := h.Holds().HasStuckWatcher(); ofUser && err == nil {
+		return errStuckWatcher
+	}
+	return err
 }
 
 // awaitsRollout reports whether this node, with so many members in its reach, gets a majority only once others are upgraded to its

@@ -10,10 +10,16 @@ import (
 	"github.com/kettle-swarm/kettle/tests/web"
 )
 
-func TestAWatcherWithoutRoomMakesItsMachineUnready(t *testing.T) {
+func TestAWatcherWithoutRoomMakesItsMachineUnready(t *testing.T) { watchWithoutRoom(t, 0, false) }
+
+func TestAUsersWatcherWithoutRoomIsShownButStallsNoRollout(t *testing.T) {
+	watchWithoutRoom(t, aliceUID, true)
+}
+
+func watchWithoutRoom(t *testing.T, uid int, staysReady bool) {
 	m := newSmallMachine(t, public)
-	alice, root := m.user(aliceUID), m.user(0)
-	watch := alice.Command("kettle", "watch", public.Name, "--interval", "1s")
+	owner, root := m.user(uid), m.user(0)
+	watch := owner.Command("kettle", "watch", public.Name, "--interval", "1s")
 	output, err := watch.StdoutPipe()
 	m.Must(err)
 	m.Must(watch.Start())
@@ -26,8 +32,11 @@ func TestAWatcherWithoutRoomMakesItsMachineUnready(t *testing.T) {
 		defer response.Body.Close()
 		return response.StatusCode == http.StatusOK
 	}
+	isShown := func() bool {
+		return strings.Contains(root.Start("kettle", "nodes")().Stdout, "cannot store the next version")
+	}
 	isTold := func() bool {
-		return strings.Contains(root.Start("kettle", "nodes")().Stdout, "cannot store the next version") && !isReady()
+		return isShown() && isReady() == staysReady
 	}
 	_, err = m.Hub.Commit(public.Name, hub.DefaultBranch, []hub.File{{Path: "more.safetensors", Size: 2<<20 + 1}})
 	m.Must(err)
@@ -38,5 +47,5 @@ func TestAWatcherWithoutRoomMakesItsMachineUnready(t *testing.T) {
 	if !lines.Scan() {
 		t.Fatal("the watch has ended")
 	}
-	m.Await("the machine is ready", isReady)
+	m.Await("the machine is ready", func() bool { return isReady() && !isShown() })
 }

@@ -111,7 +111,7 @@ func (c Client) ReportStuck(ctx context.Context) error {
 func (x *exchange) countStuck(ctx context.Context) error {
 	holds, err := x.holdsFor(false)
 	if err == nil {
-		defer holds.CountStuckWatcher()()
+		defer holds.CountStuckWatcher(x.fromOperator())()
 		<-ctx.Done()
 	}
 	return err

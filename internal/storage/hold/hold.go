@@ -80,7 +80,7 @@ type Set struct {
 	mu   sync.Mutex // guards the counts of holds below; never held during I/O
 	keys map[source.Key]int
 
-	stuckWatchers atomic.Int64
+	stuckOperators, stuckUsers atomic.Int64
 }
 
 // Open reads the holds in a data folder.
