@@ -30,6 +30,12 @@ The first rule was tried only on made-up folders. With transformers 5.17 and saf
 
 A folder that has only its `config.json` so far still passes, as does a save that is halfway through replacing an earlier one in place.
 
+## Holes
+
+`SEEK_HOLE` shows where a file has no data, but not why. A sound tensor of zeros, such as a fresh LoRA matrix or optimizer state, is a hole too after `cp --sparse=always`, or on ZFS with compression.
+Refusing only a file that is all hole would still refuse a shard of such tensors, and would pass a writer that has filled one page. A network filesystem may report no holes at all.
+So the same bytes would be published from one disk and refused from another. The check was not built.
+
 ## Parts
 
 An index in part 1 names shards of other parts, so only the coordinator can check those, once all parts have met. The first rule excused a shard that the index's own part had excluded.

@@ -2,10 +2,14 @@ package publishing
 
 import (
 	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const (
@@ -119,4 +123,20 @@ func TestAllShardsOfAPretrainedModelAreNotPublishedWithoutTheirIndex(t *testing.
 	f.wantTags(n, "excluded")
 	files[shardIndex] = []byte(`{"weight_map":{"a":"model-00001-of-00002.safetensors","b":"model-00002-of-00002.safetensors"}}`)
 	inParts(0, files)
+}
+
+func TestAPreallocatedFileThatWasNeverFilledIsNotPublished(t *testing.T) {
+	const header, size = `{"w":{"dtype":"U8","shape":[1048576],"data_offsets":[0,1048576]}}`, 1 << 20
+	f := start(t, 2, 0)
+	n := f.here[0]
+	written := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
+	folder := f.write(map[string][]byte{"model.safetensors": written})
+	f.Must(os.Truncate(filepath.Join(folder, "model.safetensors"), int64(len(written)+size)))
+	var bug error
+	if r := n.Start("kettle", "publish", "--data", n.Data, folder, "team/policy@v1")(); r.Code == 0 {
+		bug = errors.New("the unfilled file was published")
+	} else if r.Code != invalid {
+		t.Fatalf("publish ends with %+v", r)
+	}
+	knownissue.Expect(t, bug)
 }

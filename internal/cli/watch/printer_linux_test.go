@@ -2,10 +2,13 @@ package watch
 
 import (
 	"bufio"
+	"errors"
 	"os"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // folder counts the times that its hold has ended.
@@ -115,4 +118,18 @@ func TestAReaderIsStuckOnlyOnceItsWatcherHasNothingToRelease(t *testing.T) {
 	p.step(new(Line))
 	p.Fail(Failure{"full", 6})
 	p.reads(`{"error":"full","code":6}`)
+}
+
+func TestAReaderBehindAFilterGetsNoWithdrawnLine(t *testing.T) {
+	p := newPiped(t, Options{Skip: true})
+	p.print("a")
+	buffered, err := bufio.NewReader(p.reader).ReadString('\n') // A filter takes the line at once, for a reader that is still busy.
+	if err != nil || buffered != "a\t/a\n" {
+		t.Fatalf("the filter gets %q (%v)", buffered, err)
+	}
+	var bug error
+	if !p.Withdraw("a") {
+		bug = errors.New("the reader will get the line of an unpublished tag")
+	}
+	knownissue.Expect(t, bug)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func (m *machine) init() {
@@ -137,6 +138,26 @@ func TestAConvertedSiteWaitsForEveryDiskThatAnyOfItsMachinesLists(t *testing.T) 
 	s.mustWait(s.machines[0], "kettle recover --lost "+last.addr().String())
 	each([]*machine{last}, kill, restore, start)
 	s.mustResolve(s.machines[0], "v1", "v2")
+}
+
+// Only the second machine has v2. It is down, and the first machine's roster does not list it.
+func TestAConvertedMachineThatListsOnlyItselfDeniesNoTag(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1)
+	alone := s.machines[0]
+	alone.disk = names.Stored{Records: bound("v1"), Note: names.Note{Inherited: true, Awaited: []wire.Voter{{Addr: alone.addr()}}}}
+	absent := s.add()
+	absent.disk = names.Stored{Records: bound("v2"), Note: names.Note{Inherited: true, Awaited: []wire.Voter{{Addr: absent.addr()}}}}
+	alone.start()
+	s.run(20 * time.Second)
+	var bug error
+	alone.resolve("v2", func(b binding) {
+		if b != (binding{"good", true}) {
+			bug = fmt.Errorf("v2 is %+v", b)
+		}
+	})
+	s.run(20 * time.Second)
+	knownissue.Expect(t, bug)
 }
 
 func TestAConvertedSiteMayRecoverWithoutADisk(t *testing.T) {
