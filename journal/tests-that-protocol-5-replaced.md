@@ -15,9 +15,20 @@ Each author listed the changes. A reader who wrote none of them then compared bo
 | Clients | As strict or stricter. One test skips without a writable cgroup v2. | |
 | Directory | As strict, but for `TestIdleNodesStoreNothing`, which allows 256 bytes for each machine. An expected failure that any of several seeds may show is easier to meet. | |
 | Origins | As strict, or relaxed by design. Nothing tested a dated pin in an outage after an upgrade. | `TestWhatWasStoredForADatedURLComesInAnOutageAfterAnUpgrade`. |
+| Access and conversion | Mostly as strict; most deleted bodies were not read. Short hub tokens and short passwords had lost their tests. No test now stalls a pull on a hub with no `_id` while its access ends. | `TestAPeerCannotGuessAShortHubToken`, and `TestAShortPasswordHasAGraceOnItsOwnMachineUntilAnyMachineIsRefused` (S3 only). |
 
 Still weaker: copies of most voters' disks are no longer recognised; the simulation allows `recover` in any round with a wiped or cloned disk.
 Changed later, and read by nobody else: `TestAnotherStoreCannotClaimADigest` wants the same exit code for another reason, and `TestAStoreThatWorksIsNotTakenForTheHub` guards less, since its object no longer has a content key.
+
+Also changed late:
+
+| Test | Change |
+|---|---|
+| `TestAnUpgradeOpensNothingPrivateAndCostsNoCopy` | Relaxed for format 2: the conversion ends every grant, so the owner waits in the outage, and reads one byte. |
+| `TestASiteOfFormat4LosesNothingInItsUpgrade` | Relaxed from no byte from the origin to one. |
+| `TestAWatcherWithoutRoomMakesItsMachineUnready` | The watcher is root's. A user's watcher is shown by `nodes` only, and has its own test. |
+| `lab/trial` | Waives first-byte samples on a hub with no `_id`, without bounding their number, and the new exit 5 where only a ref's date could order two commits. |
+| `tests/audit` | Gives `--timeout` once, and gives its two sites one `--hub-name`. The first full run after the changes had 27 failures from these two causes. |
 
 ## Names
 

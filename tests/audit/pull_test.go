@@ -27,11 +27,14 @@ type pull struct {
 func (s *site) pull(nodes ...*node) []*pull { return s.pullWith(nodes, repo) }
 
 func (s *site) pullWith(nodes []*node, args ...string) (pulls []*pull) {
+	if !slices.Contains(args, "--timeout") {
+		args = append(args, "--timeout", "90s")
+	}
 	for _, n := range nodes {
 		dir, err := os.MkdirTemp(s.dir, filepath.Base(n.data)+"-pull")
 		s.must(err)
 		p := &pull{dir: dir, began: time.Now(), done: make(chan struct{})}
-		p.Cmd = s.command(append([]string{"pull", "--data", n.data, "--to", dir, "--json", "--timeout", "90s"}, args...)...)
+		p.Cmd = s.command(append([]string{"pull", "--data", n.data, "--to", dir, "--json"}, args...)...)
 		p.Stdout, p.Stderr = &p.out, &p.said
 		s.must(p.Start())
 		s.Cleanup(func() { _ = p.Process.Kill(); <-p.done })

@@ -182,6 +182,7 @@ func (n *node) boot() {
 	n.process = s.command(serveargs.KeepLast(append([]string{
 		"serve", "--data", n.data, "--site", s.name, "--listen", n.listen, "--join", s.join,
 		"--key-file", s.key, "--hub", s.URL, "--endpoint", freeAddress(),
+		"--hub-name", "audit", // Each site has a server of its own, which stands for the same hub.
 	}, s.flags...))...)
 	n.process.Stderr = log
 	s.must(n.process.Start())
