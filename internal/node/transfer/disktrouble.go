@@ -159,7 +159,7 @@ func (s *openFiles) tryOpen(sl *slot) diskFinding {
 	aside, err := sl.file.Aside()
 	return diskFinding{well: aside == 0, err: err, tell: func() {
 		if gained && s.slots[sl.key] == sl {
-			s.load(sl, false)
+			s.report(sl, false) // Pieces that are still aside have an old error, and their replacements may be on the way.
 		}
 	}}
 }

@@ -245,8 +245,17 @@ func (s *openFiles) inTurn(key source.Key, job func()) {
 	})
 }
 
-// load tells the core what a file holds now.
+// load reports a file that has just been opened or checked. It ends the file's pulls if what they fetched cannot be read,
+// since another fetch would most likely be unreadable too, and so on without end.
 func (s *openFiles) load(sl *slot, proven bool) {
+	if _, err := sl.file.Aside(); err != nil && s.fetchedForWant(sl) {
+		s.wants.abandon(sl.key, diskProblem(vfs.Problem(err)))
+	}
+	s.report(sl, proven)
+}
+
+// report tells the core what a file holds now.
+func (s *openFiles) report(sl *slot, proven bool) {
 	held := sl.file.Held()
 	record, sealed := sl.file.Record()
 	state := wire.Partial
@@ -257,9 +266,6 @@ func (s *openFiles) load(sl *slot, proven bool) {
 	}
 	if aside, err := sl.file.Aside(); aside > 0 {
 		s.noteFault(sl, err)
-		if err != nil && s.fetchedForWant(sl) { // Another fetch would most likely be unreadable too, and so on without end.
-			s.wants.abandon(sl.key, diskProblem(vfs.Problem(err)))
-		}
 	} else if sealed {
 		s.endTrouble(sl.key)
 	}
