@@ -24,9 +24,9 @@ type bid struct {
 	won bool
 }
 
-func (s *Swarm) mayBid(v *view) bool {
+func (k *rack) mayBid(v *view) bool {
 	bids := 0
-	for _, b := range s.bids {
+	for _, b := range k.bids {
 		if b.from == v.neighbour {
 			bids++
 		}
@@ -35,38 +35,38 @@ func (s *Swarm) mayBid(v *view) bool {
 }
 
 // bidding reports whether a bid for a piece of a neighbour's has yet to be answered.
-func (s *Swarm) bidding(n *neighbour) bool {
-	return slices.ContainsFunc(s.bids, func(b *bid) bool { return b.from == n && !b.won })
+func (k *rack) bidding(n *neighbour) bool {
+	return slices.ContainsFunc(k.bids, func(b *bid) bool { return b.from == n && !b.won })
 }
 
-func (s *Swarm) bid(from *view, piece int) {
+func (k *rack) bid(from *view, piece int) {
 	f := from.file
 	f.entry.serial++
-	s.bids = append(s.bids, &bid{file: f, piece: piece, from: from.neighbour, serial: f.entry.serial, made: s.now})
+	k.bids = append(k.bids, &bid{file: f, piece: piece, from: from.neighbour, serial: f.entry.serial, made: k.now})
 	for _, v := range f.views {
 		if v.partner() {
-			v.neighbour.unanswered = cmp.Or(v.neighbour.unanswered, s.now)
+			v.neighbour.unanswered = cmp.Or(v.neighbour.unanswered, k.now)
 		}
 	}
-	s.promiseAgain(f, true)
+	k.promiseAgain(f, true)
 }
 
 // keepBid is called when a request is turned away with Busy. If the gateway had to bid again, it would miss the Ready.
-func (s *Swarm) keepBid(n *neighbour, r *request) {
+func (k *rack) keepBid(n *neighbour, r *request) {
 	if share := r.file.entry.share; r.enters && !r.cancelled && share != nil && !share.Test(uint(r.piece)) {
-		s.bids = append(s.bids, &bid{file: r.file, piece: r.piece, from: n, made: s.now, won: true})
+		k.bids = append(k.bids, &bid{file: r.file, piece: r.piece, from: n, made: k.now, won: true})
 	}
 }
 
 // reviewBids finds the bids that have been won, and withdraws those that are of no more use.
-func (s *Swarm) reviewBids() {
-	s.withdrawBids(func(b *bid) bool {
-		return !b.file.wants() || b.file.held.Test(uint(b.piece)) || (b.won && s.now.Sub(b.made) > s.patience()) || s.outbid(b)
+func (k *rack) reviewBids() {
+	k.withdrawBids(func(b *bid) bool {
+		return !b.file.wants() || b.file.held.Test(uint(b.piece)) || (b.won && k.now.Sub(b.made) > k.patience()) || k.outbid(b)
 	})
-	for _, b := range s.bids {
-		awaited := func(v *view) bool { return v.partner() && v.heard < b.serial && s.sound(v.neighbour) }
-		if !b.won && (s.now.Sub(b.made) > stuckAfter || !slices.ContainsFunc(b.file.views, awaited)) {
-			b.won, b.made = true, s.now
+	for _, b := range k.bids {
+		awaited := func(v *view) bool { return v.partner() && v.heard < b.serial && k.sound(v.neighbour) }
+		if !b.won && (k.now.Sub(b.made) > stuckAfter || !slices.ContainsFunc(b.file.views, awaited)) {
+			b.won, b.made = true, k.now
 			b.file.invalidatePicks()
 		}
 	}
@@ -74,44 +74,44 @@ func (s *Swarm) reviewBids() {
 
 // outbid reports whether a partner has a better right to a bid's piece: it has asked for it, or bids too and has the lower
 // address. That holds for a bid that was won too, or each of two could leave the piece to the other.
-func (s *Swarm) outbid(b *bid) bool {
+func (k *rack) outbid(b *bid) bool {
 	return slices.ContainsFunc(b.file.views, func(v *view) bool {
-		return s.sound(v.neighbour) && slices.ContainsFunc(v.promises, func(p promise) bool {
-			return p.piece == b.piece && s.now.Sub(p.since) < s.patience() && (p.firm || v.neighbour.link.Peer().Compare(s.Self) < 0)
+		return k.sound(v.neighbour) && slices.ContainsFunc(v.promises, func(p promise) bool {
+			return p.piece == b.piece && k.now.Sub(p.since) < k.patience() && (p.firm || v.neighbour.link.Peer().Compare(k.Self) < 0)
 		})
 	})
 }
 
-func (s *Swarm) withdrawBids(match func(*bid) bool) {
-	s.bids = slices.DeleteFunc(s.bids, func(b *bid) bool {
+func (k *rack) withdrawBids(match func(*bid) bool) {
+	k.bids = slices.DeleteFunc(k.bids, func(b *bid) bool {
 		over := match(b)
 		if over {
 			b.file.invalidatePicks()
-			s.promiseAgain(b.file, true)
+			k.promiseAgain(b.file, true)
 		}
 		return over
 	})
 }
 
 // notePromise is called when a request begins or ends.
-func (s *Swarm) notePromise(r *request) {
+func (k *rack) notePromise(r *request) {
 	if r.enters {
-		s.withdrawBids(func(b *bid) bool { return b.file == r.file && b.piece == r.piece })
-		s.promiseAgain(r.file, true)
+		k.withdrawBids(func(b *bid) bool { return b.file == r.file && b.piece == r.piece })
+		k.promiseAgain(r.file, true)
 	}
 }
 
 // promiseAgain has the next Flush answer the partners' bids for a file, and tell them all if the node's own promises have changed.
-func (s *Swarm) promiseAgain(f *file, changed bool) {
+func (k *rack) promiseAgain(f *file, changed bool) {
 	if !f.entry.listed {
-		s.promising = append(s.promising, f)
+		k.promising = append(k.promising, f)
 	}
 	f.entry.listed, f.entry.changed = true, f.entry.changed || changed
 }
 
-func (s *Swarm) sendPromises() {
-	for _, f := range s.promising {
-		pieces, bids := s.promised(f)
+func (k *rack) sendPromises() {
+	for _, f := range k.promising {
+		pieces, bids := k.promised(f)
 		for _, v := range f.views {
 			if (f.entry.changed && v.partner()) || v.answered != v.serial {
 				v.tell() // Or a piece that has just come would seem neither here nor on its way.
@@ -121,19 +121,19 @@ func (s *Swarm) sendPromises() {
 		}
 		f.entry.listed, f.entry.changed = false, false
 	}
-	s.promising = nil
+	k.promising = nil
 }
 
 // promised returns the lists for a Bringing.
-func (s *Swarm) promised(f *file) (pieces, bids []int) {
-	for _, n := range s.neighbours {
+func (k *rack) promised(f *file) (pieces, bids []int) {
+	for _, n := range k.neighbours {
 		for _, r := range n.requests {
 			if r.enters && r.file == f && !r.cancelled {
 				pieces = append(pieces, r.piece)
 			}
 		}
 	}
-	for _, b := range s.bids {
+	for _, b := range k.bids {
 		if b.file == f {
 			bids = append(bids, b.piece)
 		}
@@ -141,42 +141,47 @@ func (s *Swarm) promised(f *file) (pieces, bids []int) {
 	return pieces[:min(len(pieces), wire.MaxBringing)], bids[:min(len(bids), wire.MaxBringing)]
 }
 
-// hearBringing takes another gateway's promises. Of two that ask for a piece at once, the one with the higher
+// hearBringing takes another gateway's promises, and returns the requests to cancel. Of two that ask for a piece at once, the one with the higher
 // address gives way, and so does a node for which the other has stepped in.
-func (s *Swarm) hearBringing(n *neighbour, m *wire.Bringing) {
+func (k *rack) hearBringing(n *neighbour, m *wire.Bringing) (needless []*request) {
 	v := n.view(m.Key)
 	if v == nil || v.has == nil {
-		return
+		return nil
 	}
-	f, yields := v.file, n.link.Peer().Compare(s.Self) < 0
+	f, yields := v.file, n.link.Peer().Compare(k.Self) < 0
 	if v.serial, v.heard = m.Serial, m.Heard; v.serial != v.answered {
-		s.promiseAgain(f, false)
+		k.promiseAgain(f, false)
 	}
-	for _, piece := range s.renewPromises(v, m) {
-		if s.slowMate(n) {
-			return
+	for _, piece := range k.renewPromises(v, m) {
+		if k.slowMate(n) {
+			return nil
 		}
 		firm := slices.Contains(m.Pieces, piece)
-		s.cancel(func(r *request) bool {
-			return r.file == f && r.piece == piece && r.enters && ((firm && yields) || s.now.Sub(r.sent) > s.patience())
-		})
+		for _, supplier := range k.neighbours {
+			for _, r := range supplier.requests {
+				if r.file == f && r.piece == piece && r.enters && ((firm && yields) || k.now.Sub(r.sent) > k.patience()) {
+					needless = append(needless, r)
+				}
+			}
+		}
 	}
+	return needless
 }
 
 // renewPromises replaces a partner's promises, and returns those that are new, or newly firm.
-func (s *Swarm) renewPromises(v *view, m *wire.Bringing) (fresh []int) {
+func (k *rack) renewPromises(v *view, m *wire.Bringing) (fresh []int) {
 	pieces := slices.Concat(m.Pieces, m.Bids)
 	v.promises = slices.DeleteFunc(v.promises, func(p promise) bool {
 		over := !slices.Contains(pieces, p.piece)
 		if over && v.has.Test(uint(p.piece)) {
-			s.timeEntry(s.now.Sub(p.since))
+			k.timeEntry(k.now.Sub(p.since))
 		} else if over {
 			v.file.invalidatePicks()
 		}
 		return over
 	})
 	for _, piece := range pieces {
-		next := promise{piece: piece, firm: slices.Contains(m.Pieces, piece), since: s.now}
+		next := promise{piece: piece, firm: slices.Contains(m.Pieces, piece), since: k.now}
 		switch i := slices.IndexFunc(v.promises, func(p promise) bool { return p.piece == piece }); {
 		case i < 0:
 			v.promises = append(v.promises, next)

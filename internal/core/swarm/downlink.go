@@ -12,6 +12,22 @@ import (
 // A node has no estimate of its downlink, and asks every neighbour that has something to give. It only times each
 // supplier.
 
+// downlink is what the node has measured of its suppliers.
+type downlink struct {
+	*neighbourhood
+	up *uplink
+	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
+	// Mates leaves the origin out, and near is the rate of the fastest near neighbour, or zero.
+	origin timing
+	usual  struct{ inside, outside, mates, near float64 }
+	// intake is how fast all the suppliers in the site together send to this node, and received all that they have sent.
+	intake   float64
+	received int64
+	// crawling is set from when every supplier has crawled until data comes quickly again. manyCrawl is set too if
+	// they were more than one machine, so that the fault is probably this node's.
+	crawling, manyCrawl bool
+}
+
 // timing is how fast a source sends to this node.
 type timing struct {
 	// rate is in bytes a second, and zero until measured.
@@ -31,17 +47,17 @@ func (t *timing) observe(now time.Time, bytes int64, took time.Duration) {
 
 // timeTransfers adds the time since the last call to the neighbour's sample, if it owed a large piece, and ends a
 // sample that is large or long enough.
-func (s *Swarm) timeTransfers(n *neighbour) {
-	s.noteProgress(n)
+func (d *downlink) timeTransfers(n *neighbour) {
+	d.noteProgress(n)
 	if len(n.requests) > 0 && n.requests[0].file.key.Size >= smallTransfer {
-		n.sampledTime += s.now.Sub(n.timed)
+		n.sampledTime += d.now.Sub(n.timed)
 	}
-	n.timed = s.now
+	n.timed = d.now
 	bytes := n.progress - n.sampledFrom
 	if n.sampledTime == 0 && len(n.requests) == 0 {
 		n.sampledFrom = n.progress // Small files have come, and were not timed.
 	} else if (bytes >= smallTransfer && n.sampledTime > 0) || n.sampledTime > lateAfter {
-		n.observe(s.now, bytes, n.sampledTime)
+		n.observe(d.now, bytes, n.sampledTime)
 		n.sampledFrom = n.progress
 		n.sampledTime = 0
 	}
@@ -50,18 +66,18 @@ func (s *Swarm) timeTransfers(n *neighbour) {
 // TimeOrigin takes how long some bytes took to come from the origin, which is a supplier like any other.
 func (s *Swarm) TimeOrigin(bytes int64, took time.Duration) {
 	if bytes >= smallTransfer && took > 0 {
-		s.origin.observe(s.now, bytes, took)
+		s.down.origin.observe(s.now, bytes, took)
 	}
 }
 
 // updateUsual works out how fast one supplier usually sends to this node: the median neighbour, or the origin. Those
 // outside its rack are kept apart, since they share the rack's link.
-func (s *Swarm) updateUsual() {
+func (d *downlink) updateUsual() {
 	const recently = 5 * time.Second
 	usual := func(outside bool) (rate float64) {
 		var rates []float64
-		for _, n := range s.neighbours {
-			if !n.remote && n.outside == outside && s.now.Sub(n.measured) < recently {
+		for _, n := range d.neighbours {
+			if !n.remote && n.outside == outside && d.now.Sub(n.measured) < recently {
 				rates = append(rates, n.rate*(1-n.saved))
 			}
 		}
@@ -71,25 +87,25 @@ func (s *Swarm) updateUsual() {
 		return rate
 	}
 	var origin float64
-	if s.now.Sub(s.origin.measured) < recently {
-		origin = s.origin.rate
+	if d.now.Sub(d.origin.measured) < recently {
+		origin = d.origin.rate
 	}
-	s.usual.mates = usual(false)
-	s.usual.near = 0
-	for _, n := range s.neighbours {
-		if n.outside && s.now.Sub(n.measured) < recently && s.near(n) {
-			s.usual.near = max(s.usual.near, n.rate*(1-n.saved))
+	d.usual.mates = usual(false)
+	d.usual.near = 0
+	for _, n := range d.neighbours {
+		if n.outside && d.now.Sub(n.measured) < recently && d.near(n) {
+			d.usual.near = max(d.usual.near, n.rate*(1-n.saved))
 		}
 	}
-	s.usual.inside, s.usual.outside = max(s.usual.mates, origin), max(usual(true), origin)
+	d.usual.inside, d.usual.outside = max(d.usual.mates, origin), max(usual(true), origin)
 }
 
 // usualFor returns how fast a supplier like the neighbour usually sends.
-func (s *Swarm) usualFor(n *neighbour) float64 {
+func (d *downlink) usualFor(n *neighbour) float64 {
 	if n.outside {
-		return s.usual.outside
+		return d.usual.outside
 	}
-	return s.usual.inside
+	return d.usual.inside
 }
 
 // easeDownlink cancels all but one transfer once every supplier crawls, since the node's own link may be what has
@@ -100,19 +116,19 @@ func (s *Swarm) easeDownlink() {
 	var intake float64
 	crawling := true
 	for _, n := range s.neighbours {
-		if n.supplying() && s.canJudge(n) {
+		if n.supplying() && s.down.canJudge(n) {
 			suppliers = append(suppliers, n)
-			crawling = crawling && s.crawls(n)
+			crawling = crawling && s.down.crawls(n)
 		}
 		if s.now.Sub(n.measured) < sampleTime { // A fast neighbour is seldom caught in mid-piece.
 			intake += n.rate
 		}
 	}
 	if intake >= 4*crawlRate {
-		s.crawling, s.manyCrawl = false, false
+		s.down.crawling, s.down.manyCrawl = false, false
 	} else if len(suppliers) > 1 && crawling {
-		s.crawling = true
-		s.manyCrawl = s.manyCrawl || slices.ContainsFunc(suppliers, func(n *neighbour) bool { return n.link.Peer() != suppliers[0].link.Peer() })
+		s.down.crawling = true
+		s.down.manyCrawl = s.down.manyCrawl || slices.ContainsFunc(suppliers, func(n *neighbour) bool { return n.link.Peer() != suppliers[0].link.Peer() })
 		slices.SortStableFunc(suppliers, func(a, b *neighbour) int { return cmp.Compare(b.rate, a.rate) })
 		for _, n := range suppliers[1:] {
 			s.cancel(func(r *request) bool { return slices.Contains(n.requests, r) })
@@ -123,21 +139,21 @@ func (s *Swarm) easeDownlink() {
 func (n *neighbour) supplying() bool { return len(n.requests) > 0 && !n.remote && !n.slow }
 
 // choked reports whether the node's own link seems to have failed. A paused supplier owes answers long after a download has ended.
-func (s *Swarm) choked() bool {
-	return s.manyCrawl && slices.ContainsFunc(s.neighbours, (*neighbour).supplying) && slices.ContainsFunc(s.order, (*file).wants)
+func (d *downlink) choked() bool {
+	return d.manyCrawl && slices.ContainsFunc(d.neighbours, (*neighbour).supplying)
 }
 
-func (s *Swarm) crawls(n *neighbour) bool {
-	return n.rate < crawlRate && s.now.Sub(n.measured) < forgetRateAfter
+func (d *downlink) crawls(n *neighbour) bool {
+	return n.rate < crawlRate && d.now.Sub(n.measured) < forgetRateAfter
 }
 
 // hasRoomFor reports whether the downlink can take a neighbour as one more supplier. While it crawls, the others are
 // tried again one at a time, in case the fault was never the downlink's.
 func (s *Swarm) hasRoomFor(candidate *neighbour) bool {
-	if s.crowdsRackLink(candidate) || s.crowdsHiddenLink(candidate) {
+	if s.rack.crowdsRackLink(candidate) || s.down.crowdsHiddenLink(candidate) {
 		return false
 	}
-	if !s.crawling || !s.crawls(candidate) {
+	if !s.down.crawling || !s.down.crawls(candidate) {
 		return true
 	}
 	flowing := 0

@@ -72,8 +72,8 @@ func TestOnePeerThatCrawlsOnManyLinksDoesNotChokeANode(t *testing.T) {
 		for link := range 4 {
 			r.meet(link%peers, r.run(0, 100))
 		}
-		if r.pass(2*time.Second, nil); !r.crawling || r.Uplink().Choked != want {
-			t.Errorf("with %d peers that send nothing, crawling is %v and the verdict %+v", peers, r.crawling, r.Uplink())
+		if r.pass(2*time.Second, nil); !r.down.crawling || r.Uplink().Choked != want {
+			t.Errorf("with %d peers that send nothing, crawling is %v and the verdict %+v", peers, r.down.crawling, r.Uplink())
 		}
 	}
 }
@@ -94,7 +94,7 @@ func TestADownlinkThatSeemsToCrawlStillTriesNewNeighbours(t *testing.T) {
 	r := newRig(100, 0, 1)
 	first, second := r.meet(0, r.run(0, 100)), r.meet(1, r.run(0, 100))
 	r.pass(time.Second, func() { first.Bytes, second.Bytes = first.Bytes+500, second.Bytes+500 })
-	if !r.crawling {
+	if !r.down.crawling {
 		t.Fatal("both suppliers crawl, and the downlink is not in doubt")
 	}
 	for n := 2; n < 8; n++ {

@@ -16,7 +16,7 @@ import (
 func (f *file) noteAbroad(piece int) { f.entry.abroad.Set(uint(piece)) }
 
 // export is called when a piece is sent to another rack.
-func (s *Swarm) export(f *file, piece int) {
+func (k *rack) export(f *file, piece int) {
 	if f.entry.abroad.Test(uint(piece)) {
 		return
 	}
@@ -24,21 +24,23 @@ func (s *Swarm) export(f *file, piece int) {
 	// A lone holder sends each piece once, so its mates must take back from outside what it sends there.
 	if f.state == wire.Sealed && f.entry.share == nil && f.unsent.Test(uint(piece)) && !f.entry.exports {
 		f.entry.exports = true
-		s.announce(f)
+		for _, v := range slices.Clone(f.views) {
+			k.offer(v, v.has == nil)
+		}
 	}
-	for _, n := range s.neighbours {
+	for _, n := range k.neighbours {
 		if n.partner {
 			n.link.Send(&wire.Exported{Key: f.key, Index: piece})
 		}
 	}
 }
 
-func (s *Swarm) hearExported(n *neighbour, m *wire.Exported) {
-	if f := s.files[m.Key]; f != nil {
+func (k *rack) hearExported(n *neighbour, f *file, m *wire.Exported) {
+	if f != nil {
 		f.noteAbroad(m.Index)
 	}
 	if v := n.view(m.Key); v != nil && v.exports {
-		s.holderExported = s.now
+		k.holderExported = k.now
 	}
 }
 
@@ -79,7 +81,7 @@ func (n *neighbour) wastesExport(f *file, piece int) bool {
 
 // lacksExportSlot reports whether a neighbour in another rack must wait for the rack's link. The gateways divide between
 // them as many slots as one node has, since every upload more makes each piece take longer to cross.
-func (s *Swarm) lacksExportSlot(n *neighbour) bool {
+func (k *rack) lacksExportSlot(n *neighbour) bool {
 	if !n.outside {
 		return false
 	}
@@ -87,12 +89,12 @@ func (s *Swarm) lacksExportSlot(n *neighbour) bool {
 	if v == nil || v.file.entry.gateways < 2 {
 		return false
 	}
-	free := max(minSlots/2, s.allSlots()/float64(v.file.entry.gateways))
-	for _, other := range s.neighbours {
+	free := max(minSlots/2, k.slots.allSlots()/float64(v.file.entry.gateways))
+	for _, other := range k.neighbours {
 		if other.outside && other != n {
-			free -= s.slotsTaken(other)
+			free -= k.slots.slotsTaken(other)
 		}
 	}
 	waits := func(other *neighbour) bool { return other.outside && !other.slow && !other.queued.IsZero() }
-	return free < 0.5 || (n.queued.IsZero() && slices.ContainsFunc(s.neighbours, waits))
+	return free < 0.5 || (n.queued.IsZero() && slices.ContainsFunc(k.neighbours, waits))
 }

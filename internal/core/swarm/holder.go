@@ -51,42 +51,42 @@ func (o *outlet) count(to *neighbour, bytes int64) {
 }
 
 // reviewOutlet is called at each tick.
-func (s *Swarm) reviewOutlet() {
-	if s.Rack == "" {
+func (k *rack) reviewOutlet() {
+	if k.Rack == "" {
 		return
 	}
 	var outsiders []*neighbour
 	mates, sending := 0, 0
-	for _, n := range s.neighbours {
+	for _, n := range k.neighbours {
 		switch {
 		case n.takesScarce() && n.outside:
 			outsiders = append(outsiders, n)
 		case n.takesScarce():
 			mates++
 		}
-		if !n.outside && s.slotsTaken(n) > 0 {
+		if !n.outside && k.slots.slotsTaken(n) > 0 {
 			sending++
 		}
 	}
-	o := &s.outlet
-	begin := func(p phase) { *o = outlet{phase: p, began: s.now} }
+	o := &k.outlet
+	begin := func(p phase) { *o = outlet{phase: p, began: k.now} }
 	switch {
 	case mates == 0:
 		begin(toAnyone)
 	case o.phase == toOwnRack:
 		for _, n := range outsiders {
 			if f := n.scarceFile(); f != nil && f.leftToGateways() {
-				s.decline(n.view(f.key))
+				k.decline(n.view(f.key))
 			}
 		}
 	case len(outsiders) < minOutsiders:
 		begin(toAnyone)
-	case o.phase == toAnyone, s.now.Sub(o.began) > restTime:
+	case o.phase == toAnyone, k.now.Sub(o.began) > restTime:
 		begin(firstTrial)
 	case o.onTrial() && sending > 1:
 		begin(o.phase)
-	case !o.onTrial() || s.now.Sub(o.began) < sampleTime:
-	case float64(o.inside) <= max(leastSpare, tooManySlots/s.slots)*float64(o.inside+o.outside):
+	case !o.onTrial() || k.now.Sub(o.began) < sampleTime:
+	case float64(o.inside) <= max(leastSpare, tooManySlots/k.slots.count)*float64(o.inside+o.outside):
 		begin(toOtherRacks)
 	case o.phase == firstTrial:
 		begin(secondTrial)
@@ -121,12 +121,12 @@ func (f *file) leftToGateways() bool {
 }
 
 // yieldsToOtherSide reports whether a holder's next slot is not for the neighbour's side of the rack's link.
-func (s *Swarm) yieldsToOtherSide(n *neighbour) bool {
-	if !s.outlet.onTrial() && s.outlet.phase != toOtherRacks {
+func (k *rack) yieldsToOtherSide(n *neighbour) bool {
+	if !k.outlet.onTrial() && k.outlet.phase != toOtherRacks {
 		return false
 	}
-	matesTurn := s.outlet.onTrial() && !slices.ContainsFunc(s.neighbours, func(other *neighbour) bool {
-		return other != n && !other.outside && s.slotsTaken(other) > 0
+	matesTurn := k.outlet.onTrial() && !slices.ContainsFunc(k.neighbours, func(other *neighbour) bool {
+		return other != n && !other.outside && k.slots.slotsTaken(other) > 0
 	})
 	if n.outside != matesTurn {
 		return false
@@ -140,8 +140,8 @@ func (s *Swarm) yieldsToOtherSide(n *neighbour) bool {
 
 // yieldsToHolder reports whether a neighbour in another rack should leave the rack's link to a holder that is filling it.
 // The pieces that it could get here are outside already. It waits only briefly, in case it finds them nowhere else.
-func (s *Swarm) yieldsToHolder(n *neighbour) bool {
-	if !n.outside || s.now.Sub(s.holderExported) > sampleTime || (!n.queued.IsZero() && s.now.Sub(n.queued) > stuckAfter) {
+func (k *rack) yieldsToHolder(n *neighbour) bool {
+	if !n.outside || k.now.Sub(k.holderExported) > sampleTime || (!n.queued.IsZero() && k.now.Sub(n.queued) > stuckAfter) {
 		return false
 	}
 	f, _ := n.exportsFor()

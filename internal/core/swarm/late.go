@@ -11,14 +11,14 @@ import (
 // would be much quicker. If its own link is the limit, the new supplier turns out no faster, and the moves end.
 
 // canJudge reports whether a neighbour owes data for a request that it has received, as far as this node can tell.
-func (s *Swarm) canJudge(n *neighbour) bool {
-	return len(n.requests) > 0 && (n.progress > n.startedFrom || n.slow || !s.clogged())
+func (d *downlink) canJudge(n *neighbour) bool {
+	return len(n.requests) > 0 && (n.progress > n.startedFrom || n.slow || !d.up.clogged())
 }
 
 // moveLateTransfers cancels a neighbour's requests for the pieces that another would bring much sooner. The next
 // request for such a piece resumes it, so only what is in flight at that moment is lost.
 func (s *Swarm) moveLateTransfers(n *neighbour) {
-	if !s.canJudge(n) {
+	if !s.down.canJudge(n) {
 		return
 	}
 	// Nothing from another site is worth waiting for once a neighbour in this one has it.
@@ -30,7 +30,7 @@ func (s *Swarm) moveLateTransfers(n *neighbour) {
 	rate := float64(n.progress-n.startedFrom+wire.MinData) / max(waited, lateAfter).Seconds()
 	better := func(other *neighbour) bool {
 		idle := len(other.requests) == 0 && other.waitingSince.IsZero() && !other.slow
-		quicker := idle && (n.slow || cmp.Or(other.rate, s.usualFor(other)) > lateFactor*rate)
+		quicker := idle && (n.slow || cmp.Or(other.rate, s.down.usualFor(other)) > lateFactor*rate)
 		return s.healthy(other) && s.hasRoomFor(other) && (hopeless || quicker)
 	}
 	for _, r := range n.requests {
@@ -54,9 +54,9 @@ func (n *neighbour) hasSealed(f *file) bool {
 }
 
 // deprioritise stops asking a neighbour, for a while, for pieces that other neighbours have.
-func (s *Swarm) deprioritise(n *neighbour) {
+func (h *neighbourhood) deprioritise(n *neighbour) {
 	if n.deprioritised.IsZero() {
 		n.invalidatePicks()
 	}
-	n.deprioritised = s.now.Add(deprioritiseTime)
+	n.deprioritised = h.now.Add(deprioritiseTime)
 }

@@ -81,7 +81,7 @@ func (s *Swarm) Needs(key source.Key) Needs {
 		return Needs{}
 	}
 	return Needs{
-		Lonely:  s.lonely(f, false, false) || (f.gateway() && (s.lonely(f, true, false) || s.now.Sub(s.mateLost) < linger)),
+		Lonely:  s.lonely(f, false, false) || (f.gateway() && (s.lonely(f, true, false) || s.now.Sub(s.rack.mateLost) < linger)),
 		Starved: f.held != nil && !slices.ContainsFunc(f.views, s.supplies),
 		Gateway: f.gateway(),
 		First:   s.Rack != "" && !f.gateway() && f.began.Sub(f.release.began) < newFor,
@@ -126,13 +126,13 @@ func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
 // CPU may be the limit. One core decrypts, hashes and stores all that comes over a link, so more links are the way to
 // use more cores.
 func (s *Swarm) addConnections() {
-	s.intake = 0
+	s.down.intake = 0
 	for _, n := range s.neighbours {
 		if len(n.requests) > 0 && !n.remote {
-			s.intake += n.rate
+			s.down.intake += n.rate
 		}
 	}
-	wanted := min(int(s.intake/coreRate)+1, maxConnections)
+	wanted := min(int(s.down.intake/coreRate)+1, maxConnections)
 	if len(s.neighbours) >= wanted {
 		return
 	}

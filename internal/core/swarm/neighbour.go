@@ -8,6 +8,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
+// neighbourhood is what all the parts of a swarm share.
+type neighbourhood struct {
+	Config
+	now        time.Time
+	rackID     uint32 // as in wire.Bitfield
+	neighbours []*neighbour
+}
+
 // neighbour is one link, and the peer at its other end.
 type neighbour struct {
 	link     wire.Link
@@ -43,20 +51,20 @@ type neighbour struct {
 func (n *neighbour) is(addr wire.Addr) bool { return n.link.Peer() == addr }
 
 // healthy reports whether the neighbour can be expected to deliver promptly.
-func (s *Swarm) healthy(n *neighbour) bool {
-	return !n.remote && !s.now.Before(n.deprioritised) && !s.stuck(n)
+func (h *neighbourhood) healthy(n *neighbour) bool {
+	return !n.remote && !h.now.Before(n.deprioritised) && !h.stuck(n)
 }
 
 // stuck reports whether the neighbour owes an answer or data, and has sent none for too long.
-func (s *Swarm) stuck(n *neighbour) bool {
+func (h *neighbourhood) stuck(n *neighbour) bool {
 	if !n.heard {
-		return s.now.Sub(n.opened) > 2*stuckAfter
+		return h.now.Sub(n.opened) > 2*stuckAfter
 	}
-	return len(n.requests) > 0 && s.now.Sub(n.moved) > stuckAfter
+	return len(n.requests) > 0 && h.now.Sub(n.moved) > stuckAfter
 }
 
-func (s *Swarm) neighbourOn(link wire.Link) *neighbour {
-	for _, n := range s.neighbours {
+func (h *neighbourhood) neighbourOn(link wire.Link) *neighbour {
+	for _, n := range h.neighbours {
 		if n.link == link {
 			return n
 		}
@@ -64,8 +72,8 @@ func (s *Swarm) neighbourOn(link wire.Link) *neighbour {
 	return nil
 }
 
-func (s *Swarm) neighbourAt(addr wire.Addr, site string) *neighbour {
-	for _, n := range s.neighbours {
+func (h *neighbourhood) neighbourAt(addr wire.Addr, site string) *neighbour {
+	for _, n := range h.neighbours {
 		if n.link.Peer() == addr && n.link.Site() == site && (n.outbound || !n.remote) {
 			return n
 		}
@@ -143,9 +151,11 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 	case *wire.Have:
 		s.hearHave(n, m)
 	case *wire.Bringing:
-		s.hearBringing(n, m)
+		for _, r := range s.rack.hearBringing(n, m) {
+			s.cancel(func(other *request) bool { return other == r })
+		}
 	case *wire.Exported:
-		s.hearExported(n, m)
+		s.rack.hearExported(n, s.files[m.Key], m)
 	case *wire.Request:
 		s.serve(n, m)
 	case *wire.Cancel:
@@ -180,7 +190,7 @@ func (s *Swarm) Closed(link wire.Link) {
 func (s *Swarm) drop(n *neighbour) {
 	n.link.Close()
 	if !n.outside && !n.remote && n.heard {
-		s.mateLost = s.now
+		s.rack.mateLost = s.now
 	}
 	for len(n.requests) > 0 {
 		s.finish(n, n.requests[0], false)
@@ -197,7 +207,7 @@ func (s *Swarm) drop(n *neighbour) {
 // watch does one tick's work for a neighbour. It drops a link that is unused or silent, and otherwise deals with
 // late transfers.
 func (s *Swarm) watch(n *neighbour) {
-	s.timeTransfers(n)
+	s.down.timeTransfers(n)
 	if len(n.requests) == 0 && !n.owesLayer {
 		n.moved = s.now
 	}

@@ -55,7 +55,7 @@ func (s *Swarm) overQuota(n *neighbour) bool {
 	}
 	uploads := 0
 	for _, other := range s.neighbours {
-		if other != n && other.release == n.release && s.slotsTaken(other) > 0 {
+		if other != n && other.release == n.release && s.slots.slotsTaken(other) > 0 {
 			uploads++
 		}
 	}
@@ -65,12 +65,12 @@ func (s *Swarm) overQuota(n *neighbour) bool {
 	return !s.uploadQuota.allows(uploads) || (n.queued.IsZero() && slices.ContainsFunc(s.neighbours, overdue))
 }
 
-// downlink is the state for sharing that link between releases.
-type downlink struct {
+// downloadQuota is the state for sharing the downlink between releases.
+type downloadQuota struct {
 	// quota applies to all releases but first, the one with the least left of those that are behind their neighbours.
 	quota quota
 	first *release
-	// bytes have come since the tick at counted.
+	// bytes had come by the tick at counted.
 	bytes   int64
 	counted time.Time
 	// peak is the highest rate since the quota was last lifted. That happens now and then, or a low peak could confirm itself.
@@ -80,9 +80,9 @@ type downlink struct {
 
 // updateDownloadQuota gives no release many more suppliers than a shorter one has, while that one is behind.
 func (s *Swarm) updateDownloadQuota() {
-	in := &s.down
-	rate := float64(in.bytes) / s.now.Sub(in.counted).Seconds()
-	in.bytes, in.counted, in.first = 0, s.now, nil
+	in := &s.downQuota
+	rate := float64(s.down.received-in.bytes) / s.now.Sub(in.counted).Seconds()
+	in.bytes, in.counted, in.first = s.down.received, s.now, nil
 	if s.now.Sub(in.lifted) > restTime {
 		in.quota, in.peak, in.lifted = 0, 0, s.now
 	}
@@ -116,6 +116,6 @@ func (s *Swarm) suppliers(r *release) (count int) {
 
 // heldBack reports whether a file's release has all the suppliers that it may.
 func (s *Swarm) heldBack(f *file) bool {
-	in := &s.down
+	in := &s.downQuota
 	return in.quota != 0 && f.release.left > in.first.left && !in.quota.allows(s.suppliers(f.release))
 }

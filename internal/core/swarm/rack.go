@@ -7,6 +7,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/kettle-swarm/kettle/internal/core/swarm/pick"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -19,6 +20,25 @@ import (
 //   - when a link has nothing more of its share to offer, it bids for another piece, and asks for that once the others have
 //     answered (bid.go). So no two ask at once, however slow their messages, and the work goes to those that are fast;
 //   - if a piece takes much longer to come than is usual, another steps in.
+
+// rack decides which pieces cross the link between the node's rack and the rest of its site.
+type rack struct {
+	*neighbourhood
+	up     *uplink
+	down   *downlink
+	slots  *slots
+	picker *picker
+
+	// promising are the files whose entries have changed, and entryTime is how long a piece usually takes to enter the rack.
+	bids      []*bid
+	promising []*file
+	entryTime time.Duration
+	// mateLost is when a link inside the rack last ended. A gateway then asks again who has most, or it might import that.
+	mateLost time.Time
+	// These are for holder.go. HolderExported is when a holder in the rack last sent a piece to another.
+	outlet         outlet
+	holderExported time.Time
+}
 
 // entry is a gateway's state for bringing one file into its rack.
 type entry struct {
@@ -81,20 +101,20 @@ func (s *Swarm) appoint(r *release) {
 }
 
 // pickOutside is pick for a neighbour in another rack. If it finds no piece that the node may ask for, it bids for one.
-func (s *Swarm) pickOutside(v *view) (piece, copies int, ok bool) {
+func (k *rack) pickOutside(v *view) (choice pick.Choice, ok bool) {
 	f := v.file
-	share := s.share(f) // The node exports by it too.
+	share := k.share(f) // The node exports by it too.
 	if v.has.DifferenceCardinality(f.held) == 0 {
-		return 0, 0, false
+		return choice, false
 	}
-	if s.near(v.neighbour) {
-		if piece, copies, ok = s.pickNear(v); ok {
-			return piece, copies, true
+	if k.down.near(v.neighbour) {
+		if choice, ok = k.pickNear(v); ok {
+			return choice, true
 		}
 	}
-	taken := s.covered(f)
+	taken := k.covered(f)
 	covered, own := taken.Clone(), share.Clone()
-	for _, b := range s.bids {
+	for _, b := range k.bids {
 		if b.file == f && b.won {
 			own.Set(uint(b.piece))
 		} else if b.file == f {
@@ -108,35 +128,35 @@ func (s *Swarm) pickOutside(v *view) (piece, copies int, ok bool) {
 			n.exports = nil
 		}
 	}
-	if piece, copies, ok = s.pickExcept(v, covered.Union(own.Complement())); !ok && s.mayBid(v) {
-		if other, _, found := s.pickExcept(v, covered.Union(own)); found {
-			s.bid(v, other)
+	if choice, ok = k.picker.pickExcept(v, covered.Union(own.Complement())); !ok && k.mayBid(v) {
+		if other, found := k.picker.pickExcept(v, covered.Union(own)); found {
+			k.bid(v, other.Piece)
 		}
 	}
-	return piece, copies, ok
+	return choice, ok
 }
 
 // covered returns a new set of the pieces that the node can expect without asking outside its rack again.
-func (s *Swarm) covered(f *file) *bitset.BitSet {
+func (k *rack) covered(f *file) *bitset.BitSet {
 	pieces := f.asked.Clone()
 	for _, v := range f.views {
 		n := v.neighbour
 		switch {
-		case n.outside || n.remote || s.slowMate(n):
+		case n.outside || n.remote || k.slowMate(n):
 			continue
-		case s.up.slow() && v.partner() && !n.slow: // What this node brought in would have to come again.
+		case k.up.slow() && v.partner() && !n.slow: // What this node brought in would have to come again.
 			return pieces.SetAll()
-		case v.has != nil && !v.exports && (s.crawling || s.up.slow()): // Any delay is probably this node's own.
+		case v.has != nil && !v.exports && (k.down.crawling || k.up.slow()): // Any delay is probably this node's own.
 			pieces.InPlaceUnion(v.has)
-		case !s.sound(n):
+		case !k.sound(n):
 			continue
-		case v.has == nil && s.now.Sub(v.opened) < lateAfter: // It may have them all.
+		case v.has == nil && k.now.Sub(v.opened) < lateAfter: // It may have them all.
 			return pieces.SetAll()
-		case v.has != nil && !s.stuck(n) && !v.exports:
+		case v.has != nil && !k.stuck(n) && !v.exports:
 			pieces.InPlaceUnion(v.has)
 		}
 		for _, p := range v.promises {
-			if s.now.Sub(p.since) < s.patience() {
+			if k.now.Sub(p.since) < k.patience() {
 				pieces.Set(uint(p.piece))
 			}
 		}
@@ -145,27 +165,27 @@ func (s *Swarm) covered(f *file) *bitset.BitSet {
 }
 
 // sound reports whether a mate passes pieces on, and answers bids.
-func (s *Swarm) sound(n *neighbour) bool {
-	return !s.slowMate(n) && (n.unanswered.IsZero() || s.now.Sub(n.unanswered) < stuckAfter)
+func (k *rack) sound(n *neighbour) bool {
+	return !k.slowMate(n) && (n.unanswered.IsZero() || k.now.Sub(n.unanswered) < stuckAfter)
 }
 
 // slowMate reports whether the pieces that a mate has must enter the rack again. That costs the rack's link, so the mate's
 // own verdict counts only once a transfer to this node has borne it out.
-func (s *Swarm) slowMate(n *neighbour) bool {
-	crawled := n.rate > 0 && n.rate < min(lateFactor*crawlRate, s.usual.outside/(2*lateFactor)) && !s.healthy(n)
-	keptUp := n.rate == 0 || lateFactor*n.rate > max(s.up.slowBelow, s.usual.outside)
+func (k *rack) slowMate(n *neighbour) bool {
+	crawled := n.rate > 0 && n.rate < min(lateFactor*crawlRate, k.down.usual.outside/(2*lateFactor)) && !k.healthy(n)
+	keptUp := n.rate == 0 || lateFactor*n.rate > max(k.up.slowBelow, k.down.usual.outside)
 	return crawled || (n.slow && !keptUp)
 }
 
 // share returns the node's own pieces of a file. The sound gateways take them in turn, in the order of their addresses.
 // Each file starts elsewhere, since many have only one piece.
-func (s *Swarm) share(f *file) *bitset.BitSet {
+func (k *rack) share(f *file) *bitset.BitSet {
 	gateways, place := uint(1), uint(binary.LittleEndian.Uint16(f.key.Digest[:]))
 	for _, v := range f.views {
-		if !v.partner() || !s.sound(v.neighbour) {
+		if !v.partner() || !k.sound(v.neighbour) {
 			continue
 		}
-		if gateways++; v.neighbour.link.Peer().Compare(s.Self) < 0 {
+		if gateways++; v.neighbour.link.Peer().Compare(k.Self) < 0 {
 			place++
 		}
 	}
@@ -179,24 +199,24 @@ func (s *Swarm) share(f *file) *bitset.BitSet {
 }
 
 // patience returns how long a gateway may take over a piece before another steps in.
-func (s *Swarm) patience() time.Duration { return lateAfter + lateFactor*s.entryTime }
+func (k *rack) patience() time.Duration { return lateAfter + lateFactor*k.entryTime }
 
 // timeEntry takes how long a piece took to enter the rack.
-func (s *Swarm) timeEntry(took time.Duration) {
-	if s.entryTime == 0 {
-		s.entryTime = took
+func (k *rack) timeEntry(took time.Duration) {
+	if k.entryTime == 0 {
+		k.entryTime = took
 	}
-	s.entryTime += (min(took, s.patience()) - s.entryTime) / 8
+	k.entryTime += (min(took, k.patience()) - k.entryTime) / 8
 }
 
 // crowdsRackLink reports whether a transfer from a neighbour would join others that nearly crawl into the rack. Each of
 // several gateways then has one at a time. With more, they would all be late, and be moved or repeated.
-func (s *Swarm) crowdsRackLink(n *neighbour) bool {
+func (k *rack) crowdsRackLink(n *neighbour) bool {
 	shared := func(v *view) bool { return v.file.entry.gateways > witnesses }
-	if !n.outside || s.near(n) || s.usual.outside == 0 || s.usual.outside > lateFactor*crawlRate || !slices.ContainsFunc(n.views, shared) {
+	if !n.outside || k.down.near(n) || k.down.usual.outside == 0 || k.down.usual.outside > lateFactor*crawlRate || !slices.ContainsFunc(n.views, shared) {
 		return false
 	}
-	return slices.ContainsFunc(s.neighbours, func(other *neighbour) bool {
-		return other != n && other.outside && other.supplying() && !s.stuck(other)
+	return slices.ContainsFunc(k.neighbours, func(other *neighbour) bool {
+		return other != n && other.outside && other.supplying() && !k.stuck(other)
 	})
 }

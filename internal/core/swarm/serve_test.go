@@ -14,7 +14,7 @@ const testRate = 1 << 20
 
 // crowd has so many empty neighbours ask a holder for a piece each, and returns their links.
 func (r *rig) crowd(size int) (links []*wiretest.Link) {
-	r.up = uplink{rate: testRate, measured: r.now}
+	*r.up = uplink{neighbourhood: r.neighbourhood, rate: testRate, measured: r.now}
 	for n := range size {
 		link := r.meet(n, r.run(0, 0))
 		r.Receive(link, &wire.Request{ID: 1, Key: r.key, Index: n})

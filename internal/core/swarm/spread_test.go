@@ -20,7 +20,7 @@ func TestOnlyAFastDownloadTakesSeveralWholeFilesAtOnce(t *testing.T) {
 			r.Load(r.key, wire.Partial, r.run(0, 0))
 			r.offerOn(link, r.run(0, pieces))
 		}
-		r.intake, r.neighbours[0].rate = intake, intake
+		r.down.intake, r.neighbours[0].rate = intake, intake
 		r.Flush()
 		asked := map[source.Key]bool{}
 		for _, request := range wiretest.Take[wire.Request](link) {
@@ -40,7 +40,7 @@ func TestAFastDownloadGoesInOrderUnlessANeighbourWantsTheFile(t *testing.T) {
 		if !alone {
 			r.meet(1, r.run(0, 0))
 		}
-		r.intake, r.neighbours[0].rate = 2*fileRate, 2*fileRate
+		r.down.intake, r.neighbours[0].rate = 2*fileRate, 2*fileRate
 		r.Flush()
 		requests, last := wiretest.Take[wire.Request](holder), 0
 		for _, request := range requests {

@@ -3,7 +3,7 @@
 //
 // The coordinator introduces nodes to each other (meet.go), and each pair that connects (neighbour.go) exchanges
 // bitfields (view.go). A node that gains a piece announces it to the neighbours that lack it (news.go). One of them
-// picks it (pick.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go, slots.go).
+// picks it (picker.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go, slots.go).
 // Each node judges its own uplink (uplink.go), and times its suppliers (downlink.go). Pieces from other sites come only
 // under a lease (import.go), and those from other racks only through a few gateways (rack.go, export.go, holder.go, near.go).
 //
@@ -68,16 +68,13 @@ type Config struct {
 // Swarm is one node's state for trading all of its open files. The link to a neighbour carries every file that either
 // end wants from the other.
 type Swarm struct {
-	Config
-	now  time.Time
-	rack uint32 // as in wire.Bitfield
+	*neighbourhood
 
-	files      map[source.Key]*file
-	order      []*file
-	releases   map[uint64]*release
-	neighbours []*neighbour
-	imports    []*importJob
-	offenders  map[wire.Addr]*offender
+	files     map[source.Key]*file
+	order     []*file
+	releases  map[uint64]*release
+	imports   []*importJob
+	offenders map[wire.Addr]*offender
 	// unsettled has the waits that the end of a pull cut short.
 	unsettled map[wire.Addr]noProgressTimer
 	pursued   time.Time // when the suspects were last asked
@@ -86,31 +83,15 @@ type Swarm struct {
 	wants    uint64    // the last file.place
 	told     time.Time // when Have messages were last sent
 
-	// These are for rack.go. Promising are the files whose entries have changed, and entryTime is how long a piece
-	// usually takes to enter the rack.
-	bids      []*bid
-	promising []*file
-	entryTime time.Duration
-	// mateLost is when a link inside the rack last ended. A gateway then asks again who has most, or it might import that.
-	mateLost time.Time
-	// These are for holder.go. HolderExported is when a holder in the rack last sent a piece to another.
-	outlet         outlet
-	holderExported time.Time
+	// Each of these parts uses only the parts before it, and never the Swarm.
+	up     *uplink
+	down   *downlink
+	slots  *slots
+	picker *picker
+	rack   *rack
 
-	up uplink
-	// slots is how many neighbours a healthy uplink sends to at once.
-	slots       float64
 	uploadQuota quota
-	down        downlink
-	// origin is how fast the origin sends to this node, and usual how fast any one supplier does, in its rack and outside.
-	// Mates leaves the origin out, and near is the rate of the fastest near neighbour, or zero.
-	origin timing
-	usual  struct{ inside, outside, mates, near float64 }
-	// intake is how fast all the suppliers in the site together send to this node.
-	intake float64
-	// crawling is set from when every supplier has crawled until data comes quickly again. manyCrawl is set too if
-	// they were more than one machine, so that the fault is probably this node's.
-	crawling, manyCrawl bool
+	downQuota   downloadQuota
 	// undersupplied is set if, at the last tick, the neighbours had many pieces that the node had not been able to
 	// request.
 	undersupplied bool
@@ -151,11 +132,17 @@ func (f *file) wants() bool { return f.release != nil && f.state != wire.Sealed 
 
 // New returns a swarm with no files.
 func New(cfg Config) *Swarm {
-	return &Swarm{
-		Config: cfg, rack: crc32.ChecksumIEEE([]byte(cfg.Rack)), slots: minSlots,
+	h := &neighbourhood{Config: cfg, rackID: crc32.ChecksumIEEE([]byte(cfg.Rack))}
+	s := &Swarm{
+		neighbourhood: h, up: &uplink{neighbourhood: h},
 		files: map[source.Key]*file{}, releases: map[uint64]*release{}, offenders: map[wire.Addr]*offender{},
 		unsettled: map[wire.Addr]noProgressTimer{},
 	}
+	s.down = &downlink{neighbourhood: h, up: s.up}
+	s.slots = &slots{neighbourhood: h, up: s.up, count: minSlots}
+	s.picker = &picker{neighbourhood: h, down: s.down}
+	s.rack = &rack{neighbourhood: h, up: s.up, down: s.down, slots: s.slots, picker: s.picker}
+	return s
 }
 
 // Wake sets the time for the inputs that follow. That time stands still while the process is paused.
@@ -257,15 +244,18 @@ func (s *Swarm) Busy() bool {
 
 // Tick checks the deadlines, and updates the summaries that are too costly to keep current on every input.
 func (s *Swarm) Tick() {
-	s.measureUplink()
-	s.updateSlots()
+	if turnedSlow := s.up.measureUplink(s.rack.outlet.count); turnedSlow {
+		s.slots.easeUplink()
+	}
+	s.shareVerdict()
+	s.slots.updateSlots(s.order)
 	s.updateUploadQuota()
-	s.reviewOutlet()
-	s.undersupplied = !s.resting() && !s.crawling && s.Backlog().Unasked >= wellAhead
+	s.rack.reviewOutlet()
+	s.undersupplied = !s.up.resting() && !s.down.crawling && s.Backlog().Unasked >= wellAhead
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)
 	}
-	s.updateUsual()
+	s.down.updateUsual()
 	s.easeDownlink()
 	s.addConnections()
 	for _, f := range s.order {
@@ -284,9 +274,9 @@ func (s *Swarm) Tick() {
 // holds something back, it returns when to be called again.
 func (s *Swarm) Flush() (due time.Time) {
 	s.pursueImports()
-	s.reviewBids()
+	s.rack.reviewBids()
 	s.requestPieces()
-	s.sendPromises()
+	s.rack.sendPromises()
 	due = s.invite()
 	if haves := s.sendHaves(); due.IsZero() || (!haves.IsZero() && haves.Before(due)) {
 		due = haves

@@ -23,6 +23,7 @@ const cappedTime = 10 * time.Second
 
 // uplink measures what the node sends to its site.
 type uplink struct {
+	*neighbourhood
 	// rate is in bytes a second, and was last confirmed at measured.
 	rate     float64
 	measured time.Time
@@ -103,47 +104,49 @@ func (s *Swarm) SetSlowBelow(rate int64) {
 
 // Uplink returns the verdict on the node's uplink.
 func (s *Swarm) Uplink() wire.Uplink {
-	u := &s.up
+	u := s.up
 	return wire.Uplink{
 		Rate: int64(u.rate), Proven: u.rate >= max(u.slowBelow, crawlRate), Slow: u.slow(),
 		Limiting: s.now.Sub(u.limited) < restTime,
-		Choked:   s.choked(),
+		Choked:   s.down.choked() && slices.ContainsFunc(s.order, (*file).wants),
 		Capped:   s.now.Sub(u.capped) < forgetRateAfter,
 	}
 }
 
 // resting reports whether the node uploads only what nobody else has. A slow uplink could add little to the swarm, and
 // its uploads would delay the node's own requests. But now and then it takes any request, to see if it has recovered.
-func (s *Swarm) resting() bool {
-	return s.clogged() || (s.up.slow() && s.now.Sub(s.up.limited)%(restTime+trialTime) < restTime)
+func (u *uplink) resting() bool {
+	return u.clogged() || (u.slow() && u.now.Sub(u.limited)%(restTime+trialTime) < restTime)
 }
 
 // clogged reports whether uploads have lately crawled, so that the node's own messages may be seconds late.
-func (s *Swarm) clogged() bool { return s.up.rate < crawlRate && s.now.Sub(s.up.blocked) < restTime }
+func (u *uplink) clogged() bool { return u.rate < crawlRate && u.now.Sub(u.blocked) < restTime }
 
-// measureUplink asks the kernel how the uploads have fared since the last tick, and acts on a change of verdict.
-func (s *Swarm) measureUplink() {
-	u := &s.up
+// measureUplink asks the kernel how the uploads have fared since the last tick, and reports whether the uplink has
+// just turned out to be slow.
+func (u *uplink) measureUplink(count func(*neighbour, int64)) (turnedSlow bool) {
 	wasSlow := u.slow()
 	var bytes int64
 	backlogged := false
-	for _, n := range s.neighbours {
-		delivered := s.noteDelivery(n)
+	for _, n := range u.neighbours {
+		delivered := u.noteDelivery(n)
 		bytes += delivered
-		s.outlet.count(n, delivered)
+		count(n, delivered)
 		backlogged = backlogged || n.delivery.Backlogged
 	}
-	u.count(s.now, bytes)
-	s.reviewWitnesses()
-	s.reviewBacklog()
+	u.count(u.now, bytes)
+	u.reviewWitnesses()
+	u.reviewBacklog()
 	if !backlogged {
-		u.clear = s.now
-	} else if s.now.Sub(u.clear) > sampleTime {
-		u.blocked = s.now
+		u.clear = u.now
+	} else if u.now.Sub(u.clear) > sampleTime {
+		u.blocked = u.now
 	}
-	if u.slow() && !wasSlow {
-		s.easeUplink()
-	}
+	return u.slow() && !wasSlow
+}
+
+// shareVerdict tells the neighbours of a change in the verdict.
+func (s *Swarm) shareVerdict() {
 	verdict := s.Uplink()
 	for _, n := range s.neighbours {
 		if (n.told.Slow != verdict.Slow || (n.twin && n.told.Proven != verdict.Proven)) && !n.remote {
@@ -155,28 +158,26 @@ func (s *Swarm) measureUplink() {
 
 // reviewWitnesses suspends a verdict on an uplink that was fast a moment ago, if the neighbours that showed it to be slow are
 // slow themselves. Several ports can fail together. It stands again if the uplink shows no better in a trial.
-func (s *Swarm) reviewWitnesses() {
-	u := &s.up
+func (u *uplink) reviewWitnesses() {
 	u.witnesses = slices.DeleteFunc(u.witnesses, func(n *neighbour) bool { return n.slow || !u.slow() })
-	if u.slow() && len(u.witnesses) < witnesses && s.now.Sub(u.fast) < restTime {
-		u.acquitted, u.suspended, u.fast = true, s.now, time.Time{}
-	} else if !u.suspended.IsZero() && s.now.Sub(u.suspended) > 2*trialTime {
+	if u.slow() && len(u.witnesses) < witnesses && u.now.Sub(u.fast) < restTime {
+		u.acquitted, u.suspended, u.fast = true, u.now, time.Time{}
+	} else if !u.suspended.IsZero() && u.now.Sub(u.suspended) > 2*trialTime {
 		u.acquitted, u.suspended = u.rate >= u.slowBelow, time.Time{}
 	}
 }
 
 // reviewBacklog lowers the rate once a sample has been limited for long enough. The neighbours that show this must
 // still be taking data, or they may simply be cut off.
-func (s *Swarm) reviewBacklog() {
-	u := &s.up
-	u.backlog.began = cmp.Or(u.backlog.began, s.now)
-	rate := u.backlog.rate(s.now)
-	capped := u.noteCap(s.now, slices.ContainsFunc(s.neighbours, func(n *neighbour) bool {
+func (u *uplink) reviewBacklog() {
+	u.backlog.began = cmp.Or(u.backlog.began, u.now)
+	rate := u.backlog.rate(u.now)
+	capped := u.noteCap(u.now, slices.ContainsFunc(u.neighbours, func(n *neighbour) bool {
 		return n.delivery.Backlogged && n.delivery.Capped
 	}))
 	var taking []*neighbour
 	waiting := 0
-	for _, n := range s.neighbours {
+	for _, n := range u.neighbours {
 		if n.delivery.Backlogged && !n.twin && (capped || n.usual > 2*rate) {
 			waiting++
 			if n.delivered.Sub(u.backlog.began) > limitedTime/2 {
@@ -184,19 +185,19 @@ func (s *Swarm) reviewBacklog() {
 			}
 		}
 	}
-	if len(taking) >= witnesses && s.now.Sub(u.backlog.began) >= limitedTime {
+	if len(taking) >= witnesses && u.now.Sub(u.backlog.began) >= limitedTime {
 		u.rate = rate
-		u.measured = s.now
-		u.limited, u.acquitted, u.witnesses = s.now, false, taking
-		u.recent = sample{began: s.now}
+		u.measured = u.now
+		u.limited, u.acquitted, u.witnesses = u.now, false, taking
+		u.recent = sample{began: u.now}
 	}
-	if waiting < witnesses || u.limited.Equal(s.now) {
-		u.backlog = sample{began: s.now}
+	if waiting < witnesses || u.limited.Equal(u.now) {
+		u.backlog = sample{began: u.now}
 	}
 }
 
 // noteDelivery returns how many bytes have reached a neighbour's machine since the last call.
-func (s *Swarm) noteDelivery(n *neighbour) int64 {
+func (u *uplink) noteDelivery(n *neighbour) int64 {
 	if !n.uploading {
 		return 0
 	}
@@ -209,8 +210,8 @@ func (s *Swarm) noteDelivery(n *neighbour) int64 {
 	n.delivery.Backlogged = n.delivery.Backlogged && n.uploading
 	n.draining = n.delivery.Backlogged && queued == 0
 	if n.delivery.Acknowledged > before {
-		n.delivered = s.now
-		n.uploadMoved = s.now
+		n.delivered = u.now
+		n.uploadMoved = u.now
 	}
 	return n.delivery.Acknowledged - before
 }

@@ -80,7 +80,7 @@ func TestASlowUplinkIsTriedAgainAndRecovers(t *testing.T) {
 		t.Fatal("it goes on resting, so nothing can show that it has recovered")
 	}
 	r.Receive(links[0], &wire.Request{ID: 3, Key: r.key, Index: 50})
-	if r.deliver(sampleTime, 10*testRate, links[:1]); !r.Uplink().Proven || r.resting() {
+	if r.deliver(sampleTime, 10*testRate, links[:1]); !r.Uplink().Proven || r.up.resting() {
 		t.Errorf("after sending ten times the threshold, the verdict is %+v", r.Uplink())
 	}
 }

@@ -36,27 +36,27 @@ type view struct {
 
 func (n *neighbour) view(key source.Key) *view { return n.viewOf[key] }
 
-func (s *Swarm) addView(n *neighbour, f *file) *view {
-	v := &view{file: f, neighbour: n, opened: s.now}
+func (h *neighbourhood) addView(n *neighbour, f *file) *view {
+	v := &view{file: f, neighbour: n, opened: h.now}
 	n.views = append(n.views, v)
 	n.viewOf[f.key] = v
 	f.views = append(f.views, v)
 	return v
 }
 
-func (s *Swarm) dropView(v *view) {
+func (h *neighbourhood) dropView(v *view) {
 	this := func(other *view) bool { return other == v }
 	v.neighbour.views = slices.DeleteFunc(v.neighbour.views, this)
 	delete(v.neighbour.viewOf, v.file.key)
-	v.neighbour.used = s.now
+	v.neighbour.used = h.now
 	v.file.views = slices.DeleteFunc(v.file.views, this)
 	v.file.invalidatePicks()
 }
 
 // decline ends the trade in a file with a neighbour.
-func (s *Swarm) decline(v *view) {
+func (h *neighbourhood) decline(v *view) {
 	v.neighbour.link.Send(&wire.Decline{Key: v.file.key})
-	s.dropView(v)
+	h.dropView(v)
 }
 
 // invalidatePicks makes the next pick search every neighbour's copy of the file again.
@@ -75,7 +75,7 @@ func (v *view) wanted() bool {
 }
 
 // offer sends the neighbour this node's bitfield, unless the file is still being loaded.
-func (s *Swarm) offer(v *view, ask bool) {
+func (h *neighbourhood) offer(v *view, ask bool) {
 	f := v.file
 	if f.held == nil {
 		return
@@ -86,10 +86,10 @@ func (s *Swarm) offer(v *view, ask bool) {
 	v.offered = true
 	v.neighbour.link.Send(&wire.Bitfield{
 		Key: f.key, Held: wire.Pack(f.held), Sealed: f.state == wire.Sealed, Wants: v.wanted(), Ask: ask,
-		Rack: s.rack, Gateway: f.gateway(), Exports: f.entry.exports,
+		Rack: h.rackID, Gateway: f.gateway(), Exports: f.entry.exports,
 	})
 	if !v.wanted() && !v.wants {
-		s.dropView(v)
+		h.dropView(v)
 	}
 }
 
@@ -131,7 +131,7 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	v.sealed = m.Sealed
 	v.wants = m.Wants
 	v.gateway, v.exports = m.Gateway, m.Exports
-	n.outside = s.Rack != "" && m.Rack != s.rack && !n.remote
+	n.outside = s.Rack != "" && m.Rack != s.rackID && !n.remote
 	n.partner = n.partner || v.partner()
 	f.invalidatePicks()
 	switch {

@@ -7,6 +7,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"pgregory.net/rapid"
 
+	"github.com/kettle-swarm/kettle/internal/core/swarm/pick"
 	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -19,7 +20,7 @@ func naivePick(open *bitset.BitSet, others []*bitset.BitSet, healthy bool) (rare
 		count := 0
 		for _, has := range others {
 			if has.Test(piece) {
-				count = min(count+1, rarities-1)
+				count = min(count+1, pick.MaxCopies)
 			}
 		}
 		if count > copies || (count > 0 && !healthy) {
@@ -58,7 +59,8 @@ func TestPickAgreesWithCountingOneByOne(t *testing.T) {
 		}
 
 		want, copies := naivePick(has.Difference(f.held).Difference(f.asked), others, healthy)
-		piece, counted, ok := r.pick(n.view(r.key))
+		choice, ok := r.pick(n.view(r.key))
+		piece, counted := choice.Piece, choice.Copies
 		if ok != (len(want) > 0) || (ok && (!want[piece] || counted != copies)) {
 			t.Fatalf("picked %d (%d copies, ok %v); the rarest, with %d copies, are %v", piece, counted, ok, copies, want)
 		}
@@ -73,8 +75,8 @@ func TestTiesAreBrokenEvenly(t *testing.T) {
 	v := r.neighbourOn(r.meet(0, has)).view(r.key)
 	counts := map[int]int{}
 	for range draws {
-		piece, _, _ := r.pick(v)
-		counts[piece]++
+		choice, _ := r.pick(v)
+		counts[choice.Piece]++
 	}
 	for piece := range has.EachSet() {
 		if fair := draws / int(has.Count()); counts[int(piece)] < fair*3/4 {
