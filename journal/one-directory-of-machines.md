@@ -35,7 +35,19 @@ But the simulation's machines have no names or labels. With 62 bytes of those ad
 | **Descriptions wait for the uplink** | 1.169 | 3 |
 
 So only *vital* records are sent at once: those of machines that keep files, are drained or are absent. A coordinator that lacks any other record takes the member for a lasting machine with unknown labels,
-which can only make a command fail. A site of 60 showed no difference either way. One gap remains, as before: a coordinator that is lost just after a machine has changed its labels leaves its successor with the old ones.
+which can only make a command fail. A site of 60 showed no difference either way.
+
+That reasoning was wrong for a *changed* description: the successor then has an older record, and `--label` selects by it.
+
+| Option | Result |
+|---|---|
+| Every record with labels is vital | The third row above: 12 late runs in 100. |
+| A successor takes the labels of every absent machine for unknown | Any machine that is off then fails every `--label`, which the directory was built to cure. Not built. |
+| The coordinator lists the old labels until the stewards have the new | It then selects a running machine wrongly. Not built. |
+| **A relabelled record is vital, and the list is unsure until the change is announced** | Chosen. A new site has no such record, and commands already wait for a sure list. |
+
+A coordinator with no record of a returning member takes it for relabelled, since another steward may have one. A machine that is switched off before any list was sure may keep its old labels,
+as if it had never started. Sending the change in the same turn was tried, and is no cure: the test loses every message in flight. So the test now waits for a sure list, as `kettle nodes` does.
 
 ## One status
 

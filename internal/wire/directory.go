@@ -72,6 +72,8 @@ type MachineRecord struct {
 	// Supplanted is set on a displaced, lasting machine whose address went to another machine's data folder, and not to an empty one.
 	// Such a machine has not been reinstalled, so the site misses it like one that is away.
 	Supplanted bool `cbor:"11,keyasint,omitzero" json:"supplanted,omitzero"`
+	// Relabelled is set, for good, once some copy of the directory may have other labels or another host name for the machine.
+	Relabelled bool `cbor:"12,keyasint,omitzero" json:"relabelled,omitzero"`
 }
 
 // HasLeft reports whether the machine is away or displaced.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -131,7 +132,7 @@ func (c jobsSite) Left() []wire.MachineRecord { return c.roster.Departed() }
 
 func (c jobsSite) Holdups() []wire.Holdup { return c.table.Holdups(c.now) }
 
-func (c jobsSite) Unsure() string { return c.roster.Blocked(c.now) }
+func (c jobsSite) Unsure() string { return cmp.Or(c.roster.Blocked(c.now), c.roster.Relabelling()) }
 
 // Warnings replaces the warnings about conflicting identifiers with a general one, since any user may see the result.
 func (c jobsSite) Warnings() []string {

@@ -158,9 +158,10 @@ func (d *Directory) count(m wire.MachineRecord, sign int) {
 }
 
 // isVital reports whether a coordinator could answer wrongly without a record. Any other only describes a member that keeps nothing,
-// and a coordinator that lacks it takes the member for a lasting machine with unknown labels.
+// and a coordinator that lacks it takes the member for a lasting machine with unknown labels. That does not hold for a relabelled machine,
+// whose older record the coordinator may have.
 func isVital(m wire.MachineRecord) bool {
-	return m.Keeps != 0 || m.Drained || m.Absence != wire.NotAbsent
+	return m.Keeps != 0 || m.Drained || m.Relabelled || m.Absence != wire.NotAbsent
 }
 
 // isMissed reports whether a machine has left, and the site needs to name it: it has files of its own, or `pin --all` must fail without it.
@@ -182,7 +183,7 @@ func mark(m wire.MachineRecord) uint64 {
 	for _, text := range [...]string{m.Name, m.Build, string(m.Labels), m.Rack} {
 		b = append(binary.AppendUvarint(b, uint64(len(text))), text...)
 	}
-	for _, flag := range [...]bool{m.Spot, m.Drained, m.Sole, m.Supplanted} {
+	for _, flag := range [...]bool{m.Spot, m.Drained, m.Sole, m.Supplanted, m.Relabelled} {
 		if b = append(b, 0); flag {
 			b[len(b)-1] = 1
 		}

@@ -7,25 +7,28 @@ import "slices"
 // Announce reports whether the next coordinator would know what a member keeps: a majority has it in its roster, and so have
 // the present members that are first in line. Those that lack it are told at once, and asked to answer.
 func (r *Roster) Announce(keeper *Entry) (known bool) {
+	undoing := keeper.retired && !keeper.stated.Drained // No majority has accepted the undo yet.
+	return !r.cfg.Self.IsValid() || r.announce(keeper.listed) && !undoing && keeper.role != nonVoter
+}
+
+// announce is Announce for the changes of the roster up to some place in its log.
+func (r *Roster) announce(listed int) (known bool) {
 	if !r.cfg.Self.IsValid() {
 		return true
 	}
 	for _, m := range r.Stewards() {
 		// One that has yet to answer is not asked again, so that a thousand additions cost few more heartbeats than one.
-		if m.knows < keeper.listed && !m.prompted && !m.nextHeartbeat.IsZero() && !r.abridged {
+		if m.knows < listed && !m.prompted && !m.nextHeartbeat.IsZero() && !r.abridged {
 			m.prompted = true
 			r.sendHeartbeat(m)
 		}
 	}
-	if keeper.retired && !keeper.stated.Drained { // No majority has accepted the undo yet.
-		return false
-	}
-	has := func(m *Entry) bool { return m.Addr == r.cfg.Self || m.knows >= keeper.listed }
+	has := func(m *Entry) bool { return m.Addr == r.cfg.Self || m.knows >= listed }
 	lacks := func(m *Entry) bool { return !has(m) }
 	if r.large() { // Any one of the stewards may be the only one that the majority has left.
-		return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Stewards(), lacks)
+		return r.agreed() && !slices.ContainsFunc(r.Stewards(), lacks)
 	}
-	return r.agreed() && keeper.role != nonVoter && !slices.ContainsFunc(r.Present(heirs), lacks) && r.hasQuorum(has)
+	return r.agreed() && !slices.ContainsFunc(r.Present(heirs), lacks) && r.hasQuorum(has)
 }
 
 // Saved reports whether what has been announced of a member would also outlast a power cut of the whole site.

@@ -32,6 +32,16 @@ func (r *Roster) Describe(addr wire.Addr) wire.Description {
 	return record.Description
 }
 
+// Relabelling says why the next coordinator might not select the same machines by their labels and names. It is empty if it would.
+// Changes are announced in order, so the last one stands for all.
+func (r *Roster) Relabelling() string {
+	if m := r.registrar.relabelled; m != nil && !r.announce(m.listed) {
+		return "the site has yet to hear the new labels or host name of " + m.Addr.String()
+	}
+	r.registrar.relabelled = nil
+	return ""
+}
+
 // Unnamed is as in wire.Edition.
 func (r *Roster) Unnamed() bool { return r.edition.Unnamed }
 

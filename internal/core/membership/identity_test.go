@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestDescriptionsOutlastARestartOfTheWholeSite(t *testing.T) {
@@ -57,29 +56,48 @@ func TestNeitherOfTwoClonesHidesTheOther(t *testing.T) {
 	}
 }
 
+// The coordinator is lost, with all its messages in flight, at the first moment at which `kettle nodes` would show the new labels.
 func TestARelabelOutlastsACoordinatorThatIsLostAtOnce(t *testing.T) {
 	t.Parallel()
-	net := fleet{size: 5, seeds: []int{0}}.settled()
-	n := net.nodes[4]
-	listed := func() wire.PackedLabels {
-		record, _ := net.leaders()[0].Machines().At(n.cfg.Self)
-		return record.Labels
-	}
-	for _, label := range []string{"pool=old", "pool=new"} {
-		net.pass(settle)
-		n.cfg.Description.Labels = wire.Labels{label}.Pack()
-		net.start(4)
-		for began := net.now; listed() != n.cfg.Description.Labels; net.pass(tick) {
-			if net.now.Sub(began) > settle {
-				t.Fatalf("the coordinator never lists %s", label)
+	for _, size := range []int{5, 30, 100} {
+		net := fleet{size: size, seeds: []int{0}}.settled()
+		last := size - 1
+		n := net.nodes[last]
+		lists := func() bool {
+			record, _ := net.leaders()[0].Machines().At(n.cfg.Self)
+			return record.Description == n.cfg.Description
+		}
+		for _, label := range []string{"pool=old", "pool=new"} {
+			net.pass(settle)
+			n.cfg.Description.Labels = wire.Labels{label}.Pack()
+			net.start(last)
+			for began := net.now; !lists() || net.leaders()[0].Relabelling() != ""; net.pass(tick) {
+				if net.now.Sub(began) > settle {
+					t.Fatalf("in a site of %d, the coordinator never lists %s", size, label)
+				}
 			}
 		}
+		net.vanish(0, last)
+		if net.pass(2 * settle); !lists() {
+			t.Errorf("in a site of %d, the next coordinator lists other labels", size)
+		}
 	}
-	net.vanish(0, 4)
-	net.pass(2 * settle)
-	var bug error
-	if got := listed(); got != n.cfg.Description.Labels {
-		bug = fmt.Errorf("the next coordinator lists the labels %q", got)
+}
+
+func TestANewSiteIsSureOfItsLabels(t *testing.T) {
+	t.Parallel()
+	net := boot(30, 0)
+	for i, n := range net.nodes {
+		n.cfg.Description = wire.Description{Name: fmt.Sprint("gpu-", i), Labels: wire.Labels{"pool=a"}.Pack()}
 	}
-	knownissue.Expect(t, bug)
+	net.start(upTo(0, 30)...)
+	net.pass(settle)
+	if why := net.leaders()[0].Relabelling(); why != "" {
+		t.Error(why)
+	}
+	for _, m := range net.leaders()[0].Machines().Records() {
+		if m.Relabelled && m.Addr != net.nodes[0].cfg.Self {
+			t.Errorf("%s counts as relabelled, so its record cannot wait for a thin uplink", m.Name)
+		}
+	}
 }

@@ -13,6 +13,8 @@ import (
 type registrar struct {
 	machines.Directory
 	roster *Roster
+	// relabelled is the last member whose labels or host name this coordinator has changed, until that is announced.
+	relabelled *Entry
 }
 
 // stateJoin takes what a member says of itself in its Join. What it keeps follows in its first report.
@@ -55,8 +57,14 @@ func (g *registrar) addChanges(heartbeat *wire.Heartbeat, m *Entry) {
 func (g *registrar) listMember(m *Entry, arrival *machines.Origin) {
 	r := g.roster
 	record := m.stated
-	if old, _ := g.At(m.Addr); old.ID == record.ID && old.Drained && !r.agreed() {
+	old, found := g.At(m.Addr)
+	if old.ID == record.ID && old.Drained && !r.agreed() {
 		record.Drained = true
+	}
+	// Another steward may have the record that this coordinator lacks, unless the member is new to the site.
+	relabels := (found || !m.origin.NewHere) && (old.Labels != record.Labels || old.Name != record.Name)
+	if record.Relabelled = old.Relabelled || relabels; relabels {
+		g.relabelled = m
 	}
 	m.retired = record.Retired()
 	if r.retally(m); arrival == nil {
