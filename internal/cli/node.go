@@ -91,6 +91,7 @@ var (
 	_ local.Returner   = controlled{}
 	_ local.Resumer    = controlled{}
 	_ local.Dispatcher = controlled{}
+	_ local.Bundler    = controlled{}
 	_ local.Holder     = controlled{}
 	_ local.Recorder   = controlled{}
 	_ local.Orderer    = controlled{}
@@ -110,12 +111,22 @@ func (n controlled) ServeEndpoint(ctx context.Context, conn net.Conn) error {
 func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 	update func(status.File), sealed func(local.Sealed, string) error,
 ) error {
+	return n.FetchBundled(ctx, target, l, want, token, update, sealed, nil)
+}
+
+func (n controlled) FetchBundled(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
+	update func(status.File), sealed func(local.Sealed, string) error, bundled func([]int, []storage.Record, [][]byte) error,
+) error {
+	var take func(node.Bundle) error
+	if bundled != nil {
+		take = func(b node.Bundle) error { return bundled(b.Indexes, b.Records, b.Contents) }
+	}
 	if slices.ContainsFunc(want, func(e source.Entry) bool { return n.Holds().Has(e.Key) }) {
 		n.Holds().List() // That removes the hold of a job that has just ended, whose links would make this pull copy.
 	}
-	return n.Deliver(ctx, target, l, want, token, update, func(e source.Entry, r storage.Record, path string) error {
+	return n.DeliverBundled(ctx, target, l, want, token, update, func(e source.Entry, r storage.Record, path string) error {
 		return sealed(local.Sealed{Entry: e, ID: r.ID, Root: r.Root, Version: r.Version}, path)
-	})
+	}, take)
 }
 
 func (n controlled) Add(ctx context.Context, files []local.Addition, folder bool, by inventory.Caller) (manifest.Hash, error) {

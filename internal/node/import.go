@@ -63,7 +63,13 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 		show(100 * done / max(all, 1))
 	})()
 	stored := make([]source.Entry, len(files))
+	if err := plan.importPacks(n.listings.Importing(ctx), room, stored); err != nil {
+		return in, err
+	}
 	err = plan.each(n.listings.Importing(ctx), func(ctx context.Context, i int) error {
+		if stored[i].Key.Valid() {
+			return nil
+		}
 		record, err := n.importFile(ctx, room, i, files[i])
 		if known := plan.keys[i]; err == nil && known.Valid() && known != record.Key {
 			return errChanged(files[i].Path)

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"os"
 	"slices"
 	"time"
 
@@ -92,8 +91,8 @@ func (n keptStore) Isolate(ctx context.Context, key source.Key, sealed storage.R
 
 // IsIsolated implements keep.Store.
 func (n keptStore) IsIsolated(key source.Key, modified time.Time) bool {
-	info, err := os.Stat(n.store.Path(key))
-	unchanged := err == nil && info.Size() == key.Size && info.ModTime().Equal(modified)
+	info, err := n.store.Stat(key)
+	unchanged := err == nil && info.Size == key.Size && info.Modified.Equal(modified)
 	return unchanged && !n.store.Exposed(key)
 }
 

@@ -28,13 +28,22 @@ type sealedFunc = func(source.Entry, storage.Record, string) error
 
 // meterPull begins the wait for some files. That ends as the last is handed over, since a caller may then keep the pull open
 // for as long as it reads. The pull must call end in any case.
-func (n *Node) meterPull(files int, sealed sealedFunc) (_ sealedFunc, end func(error)) {
+func (n *Node) meterPull(files int, sealed sealedFunc, bundled func(Bundle) error) (_ sealedFunc, metered func(Bundle) error, end func(error)) {
 	ended := n.meter.Begin(meter.Pull)
 	var handed atomic.Int64
-	return func(e source.Entry, r storage.Record, path string) error {
-		if handed.Add(1) == int64(files) {
+	hand := func(count int) {
+		if handed.Add(int64(count)) == int64(files) {
 			ended(meter.OK)
 		}
+	}
+	if bundled != nil {
+		metered = func(b Bundle) error {
+			hand(len(b.Indexes))
+			return bundled(b)
+		}
+	}
+	return func(e source.Entry, r storage.Record, path string) error {
+		hand(1)
 		return sealed(e, r, path)
-	}, func(err error) { ended(meter.ResultOf(err)) }
+	}, metered, func(err error) { ended(meter.ResultOf(err)) }
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/transfer"
+	"github.com/kettle-swarm/kettle/internal/pack"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -55,6 +57,16 @@ func (n *Node) Deliver(ctx context.Context, target source.Target, listing source
 	return n.fetch(ctx, target, listing, entries, manner{delivery: true}, token, update, sealed)
 }
 
+// DeliverBundled is Deliver, but calls bundled in place of sealed for many small files at once.
+func (n *Node) DeliverBundled(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
+	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error, bundled func(Bundle) error,
+) error {
+	return n.fetch(ctx, target, listing, entries, manner{delivery: true, bundled: bundled}, token, update, sealed)
+}
+
+// OpenSealed opens a path that a pull has handed over. A packed file has no inode, so it cannot be opened in any other way.
+func (n *Node) OpenSealed(path string) (*os.File, error) { return n.store.OpenData(path) }
+
 // manner says how a pull differs from a plain Fetch.
 type manner struct {
 	// expected is set for a caller that asks for one file at a time. It is the effort of them all.
@@ -63,12 +75,14 @@ type manner struct {
 	delivery bool
 	// stock is set if nobody is given the files, which then need no check from the disk.
 	stock bool
+	// bundled is set for DeliverBundled.
+	bundled func(Bundle) error
 }
 
 func (n *Node) fetchPart(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
 	how manner, token string, update func(status.File), sealed func(source.Entry, storage.Record, string) error,
 ) (err error) {
-	sealed, end := n.meterPull(len(entries), sealed)
+	sealed, bundled, end := n.meterPull(len(entries), sealed, how.bundled)
 	defer func() { end(err) }()
 	permit := n.listings.NewPermit(target, listing, token)
 	allowed, err := permit.Begin(ctx, func(reason string) {
@@ -84,8 +98,8 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 		node: n, permit: permit, target: target, token: token, listing: listing, update: update,
 		release: releaseOf(strings.ToLower(listing.Repo)+n.origin.Server(listing.Target(), ""), entries),
 		granted: make(chan transfer.Grant, pullWindow()), shown: map[*transfer.Want]status.File{},
-		delivered: map[string]listings.Delivered{}, turns: map[*transfer.Want]turn{},
-		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), handed: make(chan handover, smallAtOnce()),
+		delivered: make(map[string]listings.Delivered, len(entries)), turns: map[*transfer.Want]turn{},
+		sealed: sealed, bundled: bundled, count: len(entries), note: n.jobWorker.Begin(target, listing, entries), handed: make(chan handover, smallAtOnce()),
 		delivery: how.delivery, stock: how.stock, lent: how.expected > 0,
 		later: max(how.expected, effortOf(entries)), size: int64(effortOf(entries)),
 	}
@@ -113,9 +127,17 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 	if err != nil {
 		return err
 	}
-	p.queue = newFileQueue(entries, fit, p.isStored)
-	asked := time.Now()
-	if err := p.gather(ctx, entries); err != nil {
+	asked, saveChosen := time.Now(), func() { p.permit.SaveChosen(ctx, entries) }
+	rest := entries
+	if len(fit) == 0 && len(entries) >= pack.MinFiles { // A pack would not pass through a store that is short of room.
+		saveChosen()
+		saveChosen = func() {}
+		if rest, err = p.takeInBulk(ctx, entries); err != nil {
+			return err
+		}
+	}
+	p.queue = newFileQueue(rest, fit, p.isStored)
+	if err := p.gather(ctx, rest); err != nil {
 		return err
 	}
 	p.small = p.node.transfer.NewSmallChecks(cap(p.granted))
@@ -128,7 +150,7 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	p.wantAsOf(ctx, asked)
-	p.permit.SaveChosen(ctx, entries)
+	saveChosen()
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
 	for len(p.wants)+p.handing+len(p.queue.refused) > 0 {
@@ -187,7 +209,9 @@ type pull struct {
 	release         uint64
 	update          func(status.File)
 	sealed          func(source.Entry, storage.Record, string) error
+	bundled         func(Bundle) error // may be nil
 	note            jobs.Note
+	count           int // of the files that have yet to be delivered
 
 	queue     *fileQueue
 	small     *transfer.SmallChecks
@@ -355,12 +379,7 @@ func (p *pull) deliver(ctx context.Context, g transfer.Grant) error {
 	if err := p.checkAccess(ctx, g); err != nil {
 		return fmt.Errorf("%s: %w", entry.Path, err)
 	}
-	p.delivered[entry.Path] = listings.Delivered{Root: g.Record.Root, ID: g.Record.ID}
-	if last := len(p.wants)+p.queue.waiting() == 1; last && p.lent {
-		p.permit.SaveFiles(ctx, p.delivered)
-	} else if last {
-		p.permit.SaveRelease(ctx, p.delivered)
-	}
+	p.noteDelivered(ctx, entry, g.Record)
 	g.Progress.Path = entry.Path
 	g.Progress.Received.Origin += p.permit.TakeCompared()
 	p.tell(g.Progress)
@@ -376,6 +395,16 @@ func (p *pull) deliver(ctx context.Context, g transfer.Grant) error {
 	go func() { p.handed <- handOver() }()
 	p.want(ctx)
 	return nil
+}
+
+// noteDelivered is called for a file that is about to be handed over. With the last, the node remembers the release.
+func (p *pull) noteDelivered(ctx context.Context, e source.Entry, r storage.Record) {
+	p.delivered[e.Path] = listings.Delivered{Root: r.Root, ID: r.ID}
+	if p.count--; p.count == 0 && p.lent {
+		p.permit.SaveFiles(ctx, p.delivered)
+	} else if p.count == 0 {
+		p.permit.SaveRelease(ctx, p.delivered)
+	}
 }
 
 // forget takes a want that has had its grant out of those that the pull waits for.

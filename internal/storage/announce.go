@@ -19,11 +19,18 @@ func importHooks(ctx context.Context) []func([]source.Key) error {
 	return hooks
 }
 
-func (s *Store) announceImport(ctx context.Context, keys []source.Key) error {
+func beforeImport(ctx context.Context, keys []source.Key) error {
 	for _, before := range importHooks(ctx) {
 		if err := before(keys); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (s *Store) announceImport(ctx context.Context, keys []source.Key) error {
+	if err := beforeImport(ctx, keys); err != nil {
+		return err
 	}
 	for _, key := range keys {
 		s.announceNew(key)
@@ -38,8 +45,10 @@ func (s *Store) announceNew(key source.Key) {
 }
 
 // giveUp is erase for a key under which nothing new is about to be stored.
-func (s *Store) giveUp(key source.Key) error {
-	err := s.erase(key)
+func (s *Store) giveUp(key source.Key) (err error) {
+	if !s.forgetPacked(key) {
+		err = s.erase(key)
+	}
 	if err == nil && s.OnGone != nil {
 		s.OnGone(key)
 	}

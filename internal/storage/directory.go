@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -53,6 +54,7 @@ func (s *Store) mount(dir string) error {
 		return err
 	}
 	s.content = filepath.Join(dir, "content")
+	s.packs.content = s.content
 	if err := s.checkFormat(dir); err != nil {
 		return err
 	}
@@ -101,6 +103,8 @@ func (s *Store) takeInventory() error {
 		present[name] = true
 	}
 	var found []Record
+	index := s.readIndex()
+	gitKeys := sync.OnceValue(func() map[source.Key]source.Key { return gitKeysIn(index) })
 	for _, name := range names {
 		suffix := filepath.Ext(name)
 		stem := name[:len(name)-len(suffix)]
@@ -108,6 +112,10 @@ func (s *Store) takeInventory() error {
 		sealed := present[stem+sealedSuffix]
 		switch {
 		case suffix != tempSuffix && err != nil: // not ours
+		case suffix == packedSuffix, suffix == addedSuffix:
+			for _, file := range s.mountPack(key, suffix, present, gitKeys) {
+				found = append(found, Record{Key: file, Sealed: true})
+			}
 		case suffix == sealedSuffix, suffix == partSuffix && !sealed:
 			found = append(found, Record{Key: key, Sealed: sealed})
 		case suffix == tempSuffix, suffix == partSuffix, suffix == audienceSuffix && !sealed,
@@ -116,7 +124,7 @@ func (s *Store) takeInventory() error {
 			_ = s.fs.Remove(filepath.Join(s.content, name))
 		}
 	}
-	if s.readRecords(found); s.Raised() {
+	if s.readRecords(found, index); s.Raised() {
 		s.removeSuperseded(names)
 	}
 	return nil
@@ -136,9 +144,8 @@ func (s *Store) removeSuperseded(names []string) {
 
 // readRecords fills in the records of some files, of which only the key and the name's suffix are known. It reads
 // several at once, since a disk with a cold cache spends most of the time waiting.
-func (s *Store) readRecords(found []Record) {
+func (s *Store) readRecords(found []Record, index map[source.Key]packedRecord) {
 	const readers, batchSize = 16, 256
-	index := s.readIndex()
 	var group errgroup.Group
 	group.SetLimit(readers)
 	for batch := range slices.Chunk(found, batchSize) {
@@ -243,13 +250,4 @@ func (s *Store) link(from, to string) error {
 
 // publish makes the complete data at path the key's sealed data, leaving path
 // in place. The caller syncs the directory.
-func (s *Store) publish(path string, key source.Key) error {
-	if err := s.link(path, s.Path(key)); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	temp := s.tempPath()
-	if err := s.link(path, temp); err != nil {
-		return err
-	}
-	return errors.Join(s.fs.Rename(temp, s.path(key, sealedSuffix)), s.unlink(temp))
-}
+func (s *Store) publish(path string, key source.Key) error { return s.linkOver(path, s.Path(key)) }

@@ -68,6 +68,7 @@ type File struct {
 	// none to be before distrusted.
 	readBack   []time.Time
 	distrusted time.Time
+	imported   bool // it is a pack that [Reservation.ImportPack] has written
 	unread     bool // this process wrote the data, and has not read it back
 	spoilt     bool // the data is in doubt until it is checked again
 

@@ -25,7 +25,9 @@ import (
 // Invariant: the index only saves time. A sealed file that it lacks, or describes otherwise, is hashed as the store opens.
 
 // indexed reports whether a key's record is in the index, and not in a ledger.
-func indexed(key source.Key) bool { return Small(key.Size) && key.Kind != source.URL }
+func indexed(key source.Key) bool {
+	return Small(key.Size) && key.Kind != source.URL && key.Kind != source.Pack
+}
 
 // indexEntrySize is that of a key, a header and a CRC-32.
 const indexEntrySize = 1 + 3*32 + 4*8 + 4
@@ -103,14 +105,19 @@ func (s *Store) saveIndex() {
 	}
 }
 
-// indexUse appends a sealed file's entry, so that its last use outlasts a kill as that in a ledger does.
-func (s *Store) indexUse(key source.Key) {
+// indexUse appends the entries of some sealed files, so that their last use outlasts a kill as that in a ledger does.
+func (s *Store) indexUse(keys ...source.Key) {
 	s.indexing.Lock()
 	defer s.indexing.Unlock()
+	entries := make([]byte, 0, len(keys)*indexEntrySize)
 	s.mu.Lock()
-	p := s.records.byKey[key]
+	for _, key := range keys {
+		if p := s.records.byKey[key]; !p.sum.IsZero() {
+			entries = appendIndexEntry(entries, key, p)
+		}
+	}
 	s.mu.Unlock()
-	if p.sum.IsZero() {
+	if len(entries) == 0 {
 		return
 	}
 	file, err := s.fs.Open(s.indexPath(), vfs.Update)
@@ -119,7 +126,7 @@ func (s *Store) indexUse(key source.Key) {
 	}
 	defer file.Close()
 	if info, err := file.Stat(); err == nil {
-		_, _ = file.WriteAt(appendIndexEntry(nil, key, p), info.Size-info.Size%indexEntrySize)
+		_, _ = file.WriteAt(entries, info.Size-info.Size%indexEntrySize)
 	}
 }
 

@@ -19,7 +19,7 @@ func (s *Store) SealedFiles(minSize int64) []Record {
 	defer s.mu.Unlock()
 	var records []Record
 	for key, packed := range s.records.byKey {
-		if !packed.sum.IsZero() && key.Size >= minSize {
+		if !packed.sum.IsZero() && key.Size >= minSize && key.Kind != source.Pack {
 			records = append(records, packed.unpack(key))
 		}
 	}

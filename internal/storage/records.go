@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -53,16 +52,6 @@ func (rs *records) has(key source.Key) bool {
 	return stored
 }
 
-func (rs *records) all() iter.Seq[Record] {
-	return func(yield func(Record) bool) {
-		for key, packed := range rs.byKey {
-			if !yield(packed.unpack(key)) {
-				return
-			}
-		}
-	}
-}
-
 func (rs *records) put(r Record) {
 	rs.remove(r.Key)
 	rs.unindexed = rs.unindexed || indexed(r.Key)
@@ -73,6 +62,10 @@ func (rs *records) put(r Record) {
 	}
 	if !r.Used.IsZero() {
 		packed.used = r.Used.UnixNano()
+	}
+	if r.Sealed && r.Key.Kind == source.Pack { // Its files count in its place, and it is nobody's twin.
+		rs.byKey[r.Key] = packed
+		return
 	}
 	content := contentKey(packed.sum, r.Key.Size)
 	if len(rs.twins(content)) == 0 {
@@ -92,6 +85,9 @@ func (rs *records) remove(key source.Key) {
 	}
 	delete(rs.byKey, key)
 	rs.unindexed = rs.unindexed || indexed(key)
+	if !packed.sum.IsZero() && key.Kind == source.Pack {
+		return
+	}
 	content := contentKey(packed.sum, key.Size)
 	others := slices.DeleteFunc(rs.aliases[content], func(other source.Key) bool { return other == key })
 	if len(others) > 0 {

@@ -32,7 +32,8 @@ func TestRecordsKeepTheirTotalsAndTwins(t *testing.T) {
 		var files int
 		var bytes int64
 		seen := map[manifest.Hash]bool{}
-		for r := range rs.all() {
+		for key, packed := range rs.byKey {
+			r := packed.unpack(key)
 			if !r.Sealed || !seen[r.SHA256] {
 				files++
 				bytes += r.Key.Size

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -27,6 +28,11 @@ func (f *File) Seal(ctx context.Context) (record Record, err error) {
 		if _, sealed := f.Record(); !sealed {
 			if err := f.seal(ctx); err != nil {
 				return err
+			}
+		}
+		if f.key.Kind == source.Pack && !f.readOnly {
+			if err := f.unpack(ctx); err != nil {
+				return SealWriteError{classify(err)}
 			}
 		}
 		record, _ = f.Record()

@@ -34,6 +34,11 @@ func (s *Store) Retain(key source.Key) (release func()) {
 // CheckSmall is the check before a delivery, for a small file that is sealed, whether or not it is open. It reads the file from
 // the disk, hashes it, and records the use. If anything is amiss it reports false, and leaves the rest to Open and Seal.
 func (s *Store) CheckSmall(ctx context.Context, key source.Key) (_ Record, ok bool) {
+	return s.checkSmall(ctx, key, nil)
+}
+
+// checkSmall is CheckSmall, and copies the bytes that it has verified into content, unless that is nil.
+func (s *Store) checkSmall(ctx context.Context, key source.Key, content []byte) (_ Record, ok bool) {
 	f, err := s.acquire(ctx, key)
 	if err != nil {
 		return Record{}, false
@@ -45,16 +50,21 @@ func (s *Store) CheckSmall(ctx context.Context, key source.Key) (_ Record, ok bo
 	if !record.Proven {
 		return Record{}, false
 	}
-	info, ok := s.readSmall(ctx, record)
-	record.Version, record.Unshared = Version{info.Modified, info.Touched}, true
-	if f != nil {
-		return record, ok && f.Touch() == nil
+	info, ok := s.readSmall(ctx, record, content)
+	if ok && f != nil {
+		ok = f.Touch() == nil
+	} else if ok {
+		ok = s.touchClosed(key) == nil
 	}
-	return record, ok && s.touchClosed(key) == nil
+	if !ok {
+		return Record{}, false
+	}
+	record.Version, record.Unshared = Version{info.Modified, info.Touched}, true
+	return record, true
 }
 
 // readSmall reports whether the disk has a record's content, in an inode that only the store can reach. It describes that.
-func (s *Store) readSmall(ctx context.Context, r Record) (_ vfs.Info, right bool) {
+func (s *Store) readSmall(ctx context.Context, r Record, content []byte) (_ vfs.Info, right bool) {
 	data, err := s.fs.Open(s.Path(r.Key), vfs.Read)
 	if err != nil {
 		return vfs.Info{}, false
@@ -65,7 +75,7 @@ func (s *Store) readSmall(ctx context.Context, r Record) (_ vfs.Info, right bool
 		return info, false
 	}
 	data.Evict() // The cache can hide decay.
-	sum, root, err := hashSmall(ctx, r.Key, data)
+	sum, root, err := hashSmall(ctx, r.Key, teeAt{data, content})
 	return info, err == nil && sum == r.SHA256 && root == r.Root
 }
 

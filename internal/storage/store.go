@@ -73,10 +73,11 @@ type Record struct {
 // Store is a directory of files, owned by one process at a time.
 type Store struct {
 	fs      vfs.FS
-	content string // the directory that holds every file
-	format  int    // as the disk says; it changes only before the store is shared
-	from    int    // see ConvertFrom, and format
-	guessed bool   // see FormatGuessed
+	packs   *packFS // is fs
+	content string  // the directory that holds every file
+	format  int     // as the disk says; it changes only before the store is shared
+	from    int     // see ConvertFrom, and format
+	guessed bool    // see FormatGuessed
 	lock    io.Closer
 	secret  *secret
 	// These bound the stripes that are being checked, and so their memory.
@@ -92,7 +93,8 @@ type Store struct {
 	OnGone func(source.Key)
 	// OnTwin, if set, is called before a key is given the data that is stored under another. If it fails, the data is
 	// not given. Set it before any file is opened.
-	OnTwin func(key, twin source.Key) error
+	OnTwin    func(key, twin source.Key) error
+	PackHooks PackHooks
 	// Protection says how the node keeps a key, or may do so; see kept.go. Set it before any file is opened. It must not call the store.
 	Protection func(source.Key) Protection
 
@@ -102,6 +104,8 @@ type Store struct {
 	// have yet to write. That would otherwise count the file twice.
 	allocating sync.RWMutex
 
+	// packing is held while a pack is removed, and for reading while one is unpacked. It is taken before indexing and mu.
+	packing  sync.RWMutex
 	indexing sync.Mutex // serialises saveIndex; taken before mu
 	sharing  sync.Mutex // serialises the decisions on hard links; taken before mu
 
@@ -132,7 +136,6 @@ type Store struct {
 // no damage to the files in it makes it fail.
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{
-		fs:             fs,
 		readers:        NewReaders(),
 		minDirectPiece: minDirectPiece,
 		firstReaders:   newReaders(firstReaders),
@@ -146,6 +149,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 		unrecorded:     map[source.Key]bool{},
 		claims:         map[source.Key]fileClaim{},
 	}
+	s.usePacks(fs)
 	if err := s.mount(dir); err != nil {
 		if s.lock != nil {
 			_ = s.lock.Close()
@@ -180,18 +184,28 @@ func (s *Store) Record(key source.Key) (r Record, found bool) {
 	return packed.unpack(key), true
 }
 
-// Inventory returns what the disk says it has, in key order. It does no I/O.
+// Inventory returns what the disk says it has, in key order, with the files of a pack in its place. It does no I/O.
 func (s *Store) Inventory() []Record {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.SortedFunc(s.records.all(), func(a, b Record) int { return a.Key.Compare(b.Key) })
+	keys := s.keys()
+	slices.SortFunc(keys, source.Key.Compare)
+	records := make([]Record, len(keys))
+	for i, key := range keys {
+		records[i] = s.records.byKey[key].unpack(key)
+	}
+	return records
 }
 
 // Keys returns the keys of all stored files. It does no I/O.
 func (s *Store) Keys() []source.Key {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.records.byKey))
+	return s.keys()
+}
+
+func (s *Store) keys() []source.Key {
+	return slices.DeleteFunc(slices.AppendSeq(make([]source.Key, 0, len(s.records.byKey)), maps.Keys(s.records.byKey)), s.isUnpacked)
 }
 
 // Touch records that a file was used now, without reading its data. An unknown key is no error.

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,6 +98,8 @@ type Pull struct {
 	Receipts bool
 	// Have, if set before Fetch, has the ascending indexes of the files that belong to the pull but need no fetching.
 	Have []int
+	// Bundled, if set before Fetch, is called in place of sealed for many small files at once. It must release each bundle.
+	Bundled func(Bundle)
 
 	call *call
 	data string
@@ -144,7 +147,7 @@ func (p *Pull) Only(index int) {
 func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *os.File)) error {
 	p.call.tell(request{
 		Want: p.indexes(want), Have: p.indexes(p.Have), NoLinks: p.NoLinks, Folder: p.Folder, Copies: p.indexes(p.Copies),
-		Receipts: p.Receipts,
+		Receipts: p.Receipts, Bundles: p.Bundled != nil,
 	}, nil)
 	if len(want) == 0 && len(p.Have) > 0 {
 		_, _, _ = p.call.next() // The node hangs up once it has taken note. The caller needs nothing from it.
@@ -158,6 +161,13 @@ func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *
 			return err
 		case r.Progress != nil:
 			update(*r.Progress)
+		case r.Bundle != nil && p.Bundled != nil && !r.Bundle.Placed:
+			b, err := p.receiveBundle(r.Bundle, want)
+			if err != nil {
+				return err
+			}
+			p.Bundled(b)
+			left -= len(b.Files)
 		case r.Sealed != nil:
 			if p.baseNames {
 				r.Sealed.Entry.Path = path.Base(r.Sealed.Entry.Path)
@@ -228,12 +238,9 @@ func (c *call) next() (r reply, file *os.File, err error) {
 		return r, file, nil
 	}
 	closeIfAny(file)
-	_, classified := errors.AsType[*errcode.Error](err)
 	switch {
-	case err != nil && c.ctx.Err() != nil:
-		err = c.ctx.Err()
-	case err != nil && !classified:
-		err = fmt.Errorf("%w: it went away", ErrUnreachable)
+	case err != nil:
+		err = c.explain(err)
 	case r.OtherOrigins:
 		err = ErrOtherOrigins
 	case r.Problem != nil:
@@ -245,6 +252,14 @@ func (c *call) next() (r reply, file *os.File, err error) {
 		return reply{}, nil, err
 	}
 	return r, nil, nil
+}
+
+// explain returns what a failed read means to the caller.
+func (c *call) explain(err error) error {
+	if _, classified := errors.AsType[*errcode.Error](err); c.ctx.Err() != nil || classified {
+		return cmp.Or(c.ctx.Err(), err)
+	}
+	return fmt.Errorf("%w: it went away", ErrUnreachable)
 }
 
 func (c *call) hangUp() {

@@ -35,7 +35,10 @@ type conn struct {
 	sending sync.Mutex // keeps messages whole
 }
 
-func (c *conn) send(message any, files ...*os.File) error {
+func (c *conn) send(message any, files ...*os.File) error { return c.sendWith(message, nil, files...) }
+
+// sendWith is send for a message that announces some bytes, which follow it.
+func (c *conn) sendWith(message any, following []byte, files ...*os.File) error {
 	const headerLength = 4
 	buffer := bytes.NewBuffer(make([]byte, headerLength))
 	if err := json.NewEncoder(buffer).Encode(message); err != nil { // Marshal would copy a long listing once more.
@@ -58,6 +61,9 @@ func (c *conn) send(message any, files ...*os.File) error {
 	n, _, err := c.WriteMsgUnix(frame, rights, nil)
 	if err == nil && n < len(frame) {
 		_, err = c.Write(frame[n:])
+	}
+	if err == nil && len(following) > 0 {
+		_, err = c.Write(following)
 	}
 	return err
 }

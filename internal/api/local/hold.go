@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -48,7 +50,7 @@ type volumesReply struct {
 // Hold has the node put the files at the given indexes of the listing, which must ascend, into a folder of its own.
 // It calls placed once for each. If that fails, the folder is not kept.
 func (p *Pull) Hold(want []int, terms hold.Terms, update func(status.File), placed func(Sealed) error) (Hold, error) {
-	p.call.tell(request{Want: p.indexes(want), Hold: &terms, NoLinks: true}, nil)
+	p.call.tell(request{Want: p.indexes(want), Hold: &terms, NoLinks: true, Bundles: true}, nil)
 	for left := len(want); ; {
 		r, file, err := p.call.next()
 		switch {
@@ -59,12 +61,15 @@ func (p *Pull) Hold(want []int, terms hold.Terms, update func(status.File), plac
 		case r.Sealed != nil:
 			closeIfAny(file)
 			return Hold{}, errUnexpected
-		case r.Placed != nil:
-			if err := placed(*r.Placed); err != nil {
+		case r.Placed != nil, r.Bundle != nil && r.Bundle.Placed:
+			files, err := p.placedFiles(r, want, terms)
+			for i := 0; i < len(files) && err == nil; i++ {
+				err = placed(files[i])
+			}
+			if err != nil {
 				return Hold{}, err
 			}
-			left--
-			if left == 0 {
+			if left -= len(files); left == 0 {
 				p.call.tell(request{Keep: true}, nil)
 			}
 		case r.Held != nil:
@@ -72,6 +77,18 @@ func (p *Pull) Hold(want []int, terms hold.Terms, update func(status.File), plac
 			return Hold{Folder: folder, Lock: file}, err
 		}
 	}
+}
+
+// placedFiles returns the files that a reply says are in the hold.
+func (p *Pull) placedFiles(r reply, want []int, terms hold.Terms) ([]Sealed, error) {
+	if r.Placed != nil {
+		return []Sealed{*r.Placed}, nil
+	}
+	b, err := p.receiveBundle(r.Bundle, want)
+	for i := 0; i < len(b.Files) && terms.Job; i++ {
+		b.Files[i].Layer = []manifest.Hash{b.Files[i].Root}
+	}
+	return b.Files, err
 }
 
 // Volumes returns the names of the volumes that have holds. Only root and the daemon's user may ask. Unless mounts is
@@ -130,9 +147,6 @@ func (x *exchange) holdsFor(volume bool) (*hold.Set, error) {
 	return node.Holds(), nil
 }
 
-// fetcher is Node.Fetch for the files that a caller has chosen.
-type fetcher func(sealed func(s Sealed, path string) error) error
-
 func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Entry, terms hold.Terms,
 	makeRoom func(copies []source.Entry) error, fetch fetcher,
 ) error {
@@ -152,7 +166,7 @@ func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Ent
 	var held Hold
 	copies := slices.DeleteFunc(slices.Clone(want), func(e source.Entry) bool { return isHeldByLink(e) && !draft.WillCopy(e.Key) || draft.Has(e) })
 	if err = makeRoom(copies); err == nil {
-		held, err = x.fill(ctx, draft, fetch)
+		held, err = x.fill(ctx, draft, want, fetch)
 	}
 	draft.Close()
 	if err != nil {
@@ -162,7 +176,7 @@ func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Ent
 	return x.send(reply{Held: &held}, held.Lock)
 }
 
-func (x *exchange) fill(ctx context.Context, draft *hold.Draft, fetch fetcher) (held Hold, err error) {
+func (x *exchange) fill(ctx context.Context, draft *hold.Draft, want []source.Entry, fetch fetcher) (held Hold, err error) {
 	putting, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	err = fetch(func(s Sealed, path string) (err error) {
@@ -174,6 +188,18 @@ func (x *exchange) fill(ctx context.Context, draft *hold.Draft, fetch fetcher) (
 		}
 		s.Layer = draft.Layer(s.Entry.Key, s.Root)
 		return x.send(reply{Placed: &s}, nil)
+	}, func(indexes []int, records []storage.Record, contents [][]byte) error {
+		files := make([]source.Entry, len(indexes))
+		for i, index := range indexes {
+			files[i] = want[index]
+		}
+		if err := draft.PutSmall(putting, files, records, contents); err != nil {
+			fail(err)
+			return context.Cause(putting)
+		}
+		placed := newBundleReply(indexes, records)
+		placed.Placed = true
+		return x.send(reply{Bundle: placed}, nil)
 	})
 	if err != nil {
 		return Hold{}, err

@@ -30,6 +30,7 @@
 //	fleet                 → machine…, fleet
 //
 // A file that was sent without its descriptor is asked for when it is needed, with borrow, which lent answers.
+// A bundle takes the place of sealed or placed for many small files.
 // A caller that copies to another disk answers each sealed with a receipt.
 // A caller that has sent a plan is told a new one before anything changes, and answers that with keep.
 // A problem may take the place of any reply, and ends the exchange.
@@ -74,6 +75,7 @@ type request struct {
 	Folder       string             `json:"folder,omitempty"`   // comes with Want: where the caller says that its copies will share blocks
 	Hold         *hold.Terms        `json:"hold,omitempty"`     // comes with Want
 	Receipts     bool               `json:"receipts,omitempty"` // comes with Want: the caller will answer each Sealed.Ticket
+	Bundles      bool               `json:"bundles,omitempty"`  // comes with Want: the caller takes bundles
 	Receipt      int64              `json:"receipt,omitempty"`
 	Keep         bool               `json:"keep,omitempty"`
 	Volumes      *volumesRequest    `json:"volumes,omitempty"`
@@ -126,6 +128,7 @@ type reply struct {
 	Resolved     *Resolved         `json:"resolved,omitempty"`
 	Progress     *status.File      `json:"progress,omitempty"`
 	Sealed       *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
+	Bundle       *bundleReply      `json:"bundle,omitempty"` // may be followed by its files' bytes
 	Placed       *Sealed           `json:"placed,omitempty"`
 	Held         *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
 	Volumes      *volumesReply     `json:"volumes,omitempty"`

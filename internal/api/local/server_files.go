@@ -12,9 +12,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
-	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // MaxAdditions bounds the files of one addition, as those of a hub's repository are bounded.
@@ -86,10 +85,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	if wantErr != nil || haveErr != nil || target.Glance || len(want) == 0 && (len(have) == 0 || r.Hold != nil) {
 		return errUnexpected
 	}
-	update := func(f status.File) { x.tell(reply{Progress: &f}) }
-	fetch := func(sealed func(Sealed, string) error) error {
-		return x.node.Fetch(ctx, target, listing, want, token, update, sealed)
-	}
+	fetch := x.fetcher(ctx, target, listing, want, token, r.Bundles)
 	recorder, records := x.node.(Recorder)
 	placed, err := chosen(r.Copies, listing)
 	if err := errors.Join(err, checkChoice(slices.Concat(want, have))); err != nil {
@@ -135,16 +131,22 @@ func (x *exchange) sendAll(ctx context.Context, fetch fetcher, files int, withRe
 	placing, stop := x.readReceipts(ctx)
 	defer stop()
 	var sent atomic.Int64
-	err := fetch(func(s Sealed, path string) error {
-		number := sent.Add(1)
-		if number == int64(files) {
+	count := func(more int) (number int64) {
+		if number = sent.Add(int64(more)); number == int64(files) {
 			beforeLast()
 		}
+		return number
+	}
+	err := fetch(func(s Sealed, path string) error {
+		number := count(1)
 		if !withReceipts {
 			return send(s, path)
 		}
 		s.Ticket = number
 		return placing.await(ctx, number, func() error { return send(s, path) })
+	}, func(indexes []int, records []storage.Record, contents [][]byte) error {
+		count(len(indexes))
+		return x.sendBundle(newBundleReply(indexes, records), contents)
 	})
 	if err == nil { // Returning would remove the handoff.
 		<-ctx.Done()
@@ -202,7 +204,7 @@ func chosen(indexes []int, listing source.Listing) (files []source.Entry, _ erro
 }
 
 func (x *exchange) sendSealed(ctx context.Context, s Sealed, path string, links *handoff, private bool) error {
-	file, err := vfs.OpenFile(path, os.O_RDONLY, 0)
+	file, err := x.openSealed(path)
 	if err != nil {
 		return errcode.New(errcode.Disk, "the node cannot open its copy of %s: %w", s.Entry.Path, err)
 	}

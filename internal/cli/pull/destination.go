@@ -25,6 +25,9 @@ type destination interface {
 	open(ctx context.Context, listing source.Listing, files []source.Entry, data string) error
 	// place makes one file durable, calling put for its bytes. It may be called concurrently.
 	place(e source.Entry, put func() (Method, error)) (Method, error)
+	// placeNew is place for a file that link gives a name that is free. The caller makes that durable, and then calls finishNew.
+	placeNew(e source.Entry, link func() error) error
+	finishNew(files []source.Entry) error
 	// dir is the folder in which the files are found under their paths.
 	dir() string
 	// contentDir is the folder that holds the files' bytes.

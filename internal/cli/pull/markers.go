@@ -95,7 +95,7 @@ func (f *folder) findMarkers(files []source.Entry) oldMarkers {
 
 // removeAbove removes the markers of the directories that contain a file. Other directories stay whole when that file changes.
 func (old oldMarkers) removeAbove(file string) error {
-	for dir := file; dir != "."; {
+	for dir := file; dir != "." && len(old) > 0; {
 		dir = path.Dir(dir)
 		if remove := old[dir]; remove != nil {
 			if err := remove(); err != nil {

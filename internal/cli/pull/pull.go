@@ -91,6 +91,7 @@ type Pull struct {
 	folders  *openFolders
 	custody  custody
 	hashers  *storage.Readers
+	drafter  *storage.Drafter
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
@@ -107,7 +108,10 @@ type Pull struct {
 
 // New returns a pull that has not started.
 func New(request Request, observer Observer) *Pull {
-	return &Pull{request: request, observer: observer, folders: newOpenFolders(making), hashers: storage.NewReaders()}
+	return &Pull{
+		request: request, observer: observer, folders: newOpenFolders(making), hashers: storage.NewReaders(),
+		drafter: storage.NewDrafter(descriptors.PassedFiles()),
+	}
 }
 
 // SetToken replaces the request's token for later calls of Run.
@@ -472,6 +476,15 @@ func (p *Pull) fetchAllBut(ctx context.Context, remote *local.Pull, want []int, 
 	placing.SetLimit(placingLimit())
 	large := semaphore.NewWeighted(maxPlacing)
 	defer context.AfterFunc(ctx, remote.Close)()
+	bundles := make(chan struct{}, maxBundles)
+	remote.Bundled = func(b local.Bundle) {
+		bundles <- struct{}{}
+		placing.Go(func() error {
+			defer func() { <-bundles }()
+			defer b.Release()
+			return p.placeBundle(ctx, b, remote.Listing.Private)
+		})
+	}
 	fetchErr := remote.Fetch(want, p.observer.Progress, func(s local.Sealed, file *os.File) {
 		placing.Go(func() error {
 			defer remote.Done(s)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
@@ -112,6 +113,17 @@ func (c *cache) place(e source.Entry, put func() (Method, error)) (method Method
 		return "", err
 	}
 	return method, c.snapshot.Link(e)
+}
+
+func (c *cache) placeNew(_ source.Entry, link func() error) error { return link() }
+
+func (c *cache) finishNew(files []source.Entry) error {
+	var linking errgroup.Group
+	linking.SetLimit(singlyAtOnce())
+	for i := 0; i < len(files) && !c.noLinks; i++ {
+		linking.Go(func() error { return c.snapshot.Link(files[i]) })
+	}
+	return linking.Wait()
 }
 
 func (c *cache) contentPath(e source.Entry) string {

@@ -257,6 +257,19 @@ func (f *folder) place(e source.Entry, put func() (Method, error)) (Method, erro
 	return method, err
 }
 
+func (f *folder) placeNew(e source.Entry, link func() error) error {
+	if err := errors.Join(f.dropHubNotes(e), f.markers.removeAbove(e.Path)); err != nil {
+		return err
+	}
+	err := link()
+	if err == nil {
+		f.written.Store(e.Path, nil)
+	}
+	return err
+}
+
+func (*folder) finishNew([]source.Entry) error { return nil }
+
 // saveRecord fails only if the folder cannot be made. The pull's files are right without the record.
 func (f *folder) saveRecord() error {
 	dir, err := descend(f.path, ".")

@@ -46,8 +46,9 @@ type gate struct {
 }
 
 func openGate(cfg Config) (*gate, error) {
-	stored := ledger.Config{FS: cfg.FS, Data: cfg.Data, Hub: cfg.Hub, Stored: cfg.Store.Has, Remembers: cfg.Catalog.Any}
-	for _, r := range cfg.Store.Inventory() {
+	stored := ledger.Config{FS: cfg.FS, Data: cfg.Data, Hub: cfg.Hub, Stored: cfg.Store.Has, PackOf: cfg.Store.PackOf, Remembers: cfg.Catalog.Any}
+	stored.Files = cfg.Store.Keys()
+	for _, r := range cfg.Store.Packs() {
 		stored.Files = append(stored.Files, r.Key)
 	}
 	book, err := ledger.Open(stored)
@@ -61,6 +62,7 @@ func openGate(cfg Config) (*gate, error) {
 		commits:   ttlcache.New(ttlcache.WithCapacity[ledger.Owner, source.Target](maxCommits)),
 	}
 	cfg.Store.OnTwin, cfg.Store.OnNew, cfg.Store.OnGone = g.markTwin, book.MarkNew, book.Unmark
+	cfg.Store.PackHooks.Before, cfg.Store.PackHooks.Gone = g.markPacked, book.UnmarkPacked
 	return g, nil
 }
 

@@ -46,6 +46,17 @@ func (g *gate) markTwin(key, twin source.Key) error {
 	return g.exposing(errors.Join(g.ledger.MarkPrivate(keys, owners...), g.ledger.Belong(keys, g.ledger.Belongs(twin)...)))
 }
 
+// markPacked passes a pack's owners on to the files that it brings. From then on those files' marks speak for the pack.
+func (g *gate) markPacked(pack source.Key, all, fresh []source.Key) error {
+	if owners := g.ledger.Owners(pack); len(owners) > 0 {
+		if err := g.exposing(g.ledger.MarkPrivate(fresh, owners...)); err != nil {
+			return err
+		}
+	}
+	g.ledger.MarkPacked(pack, all)
+	return nil
+}
+
 // importing returns the context for an import of whole files, which belong to a private source from their first byte.
 func (g *gate) importing(ctx context.Context, owners ...ledger.Owner) context.Context {
 	return storage.BeforeImport(ctx, func(keys []source.Key) error {

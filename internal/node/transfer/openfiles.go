@@ -87,7 +87,7 @@ func newOpenFiles(l *coreLoop, w *wants, cfg Config) *openFiles {
 
 // reportStored tells the core what is on disk.
 func (s *openFiles) reportStored() {
-	for _, r := range s.store.Inventory() {
+	for _, r := range append(s.store.Inventory(), s.store.Packs()...) {
 		state := wire.Unproven
 		if r.Sealed && r.Proven {
 			state = wire.Sealed

@@ -92,7 +92,7 @@ func (s *openFiles) sealFailed(sl *slot, err error) {
 // levelFor returns the level at which to log a file's arrival. A release of thousands of small ones must not flood the log.
 func (s *openFiles) levelFor(key source.Key) slog.Level {
 	const many = 128
-	if storage.Small(key.Size) && len(s.slots) > many {
+	if key.Kind == source.Pack || storage.Small(key.Size) && len(s.slots) > many {
 		return slog.LevelDebug
 	}
 	return slog.LevelInfo

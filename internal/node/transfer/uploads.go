@@ -21,11 +21,11 @@ type uploads struct {
 func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 	sl := u.openFiles.slots[piece.Key]
 	claim, held := sl.file.Claim(piece.Index)
-	if !held {
+	var mayLeave bool
+	if piece.Owners, mayLeave = u.openFiles.owners(piece.Key); !held || !mayLeave {
 		to.Send(&wire.Refuse{ID: piece.ID})
 		return
 	}
-	piece.Owners = u.openFiles.private.Owners(piece.Key)
 	piece.Commits = u.openFiles.private.Commits.Of(piece.Owners...)
 	piece.From = sl.provenance.of(piece.Index, claim.Hash)
 	piece.Hash = claim.Hash

@@ -30,6 +30,7 @@ type Ledger struct {
 
 	marks  marks
 	stored func(source.Key) bool
+	packOf func(source.Key) (pack source.Key, packed bool)
 
 	// writing serialises changes. It is taken before mu and, unlike mu, is held across fsync.
 	writing   sync.Mutex
@@ -87,8 +88,7 @@ func (l *Ledger) MarkNew(key source.Key) {
 		return
 	}
 	if name := markName(key, l.owners[key]); key.Tiny() {
-		_ = l.marks.createLike(l.lastTiny, name)
-		l.lastTiny = name
+		l.createTiny(name)
 	} else if l.marks.create(name) == nil {
 		_ = l.marks.sync()
 	}
@@ -135,6 +135,9 @@ func (l *Ledger) advanceSerial() {
 func (l *Ledger) renameMarks() error {
 	for key, old := range l.stale {
 		found, err := l.marks.replace(old, markName(key, l.owners[key]))
+		if err == nil && !found {
+			found, err = l.unshareMark(key)
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrExposed, vfs.Problem(err))
 		}

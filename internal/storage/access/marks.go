@@ -19,6 +19,7 @@ import (
 //	KEY.public          the file was not known as private when it was first stored, nor has been since
 //	KEY.OWNER[.OWNER]   these keep it private
 //	KEY.OWNER[...].N    likewise, and it has N owners in all, of which the log has the rest
+//	PACK.packed         KEY.public for the files of a pack; see packs.go
 //	serial.N            the log is out of date unless it has reached serial N
 //
 // A missing mark opens nothing, but may cost a download, so that of a large file is synced. Only

@@ -117,6 +117,9 @@ func (l *Ledger) markPrivate(key source.Key, owners []Owner) {
 	if _, known := l.stale[key]; l.addOwners(key, owners) && !known {
 		l.stale[key] = markName(key, before)
 	}
+	if pack, packed := l.packOf(key); packed { // That counts only if the pack is ever found without its files.
+		l.markPrivate(pack, owners)
+	}
 }
 
 func (l *Ledger) belong(key source.Key, owners []Owner) {

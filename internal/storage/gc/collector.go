@@ -145,7 +145,7 @@ func (g *Collector) Patrol(ctx context.Context) {
 	for ctx.Err() == nil {
 		g.forgetEndedHolds()
 		pause := sweepPause
-		var err error
+		err := g.onDuty(ctx, func() error { g.repack(ctx); return nil })
 		if g.quota.Load() > 0 || g.keepFree.Load() > 0 {
 			err = g.onDuty(ctx, func() error { return g.sweep(ctx) })
 		}

@@ -66,7 +66,7 @@ func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Ro
 			g.cfg.Log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.LastCopy)
 		}
 	}
-	if need.Disk > 0 {
+	if g.repack(ctx); need.Disk > 0 {
 		g.awaitFree(ctx, before+min(freed, need.Disk))
 	}
 	return nil

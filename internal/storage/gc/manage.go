@@ -30,6 +30,7 @@ func (g *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 				return err
 			}
 		}
+		defer c.repack(ctx)
 		return c.act(ctx)
 	})
 	if err == nil && r.Action == inventory.Pin {

@@ -77,7 +77,7 @@ func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, verified
 	case <-ctx.Done():
 		return "", ctx.Err()
 	}
-	if p.data, err = vfs.OpenFile(stored, os.O_RDONLY, 0); err != nil {
+	if p.data, err = d.set.store.OpenData(stored); err != nil {
 		return "", vfs.Problem(err)
 	}
 	defer func() { _ = p.data.Close() }()
@@ -198,7 +198,7 @@ func (p placing) checkOpen(ctx context.Context, file *os.File) error {
 	switch {
 	case err != nil:
 		return vfs.Problem(err)
-	case placed.Inode == stored.Inode: // The store has just checked its own inode, and answers for a link to it.
+	case placed.Inode == stored.Inode && placed.Device == stored.Device: // The store has just checked its own inode, and answers for a link to it.
 		if !stored.Modified.Equal(p.verified.Modified) {
 			return p.errChanged()
 		}

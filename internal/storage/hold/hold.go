@@ -32,6 +32,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 )
 
 // Folder is the folder in the data folder that has a subfolder for each hold.
@@ -72,6 +73,7 @@ type Set struct {
 	// These bound the copies under way, and the reads that check them.
 	copying *semaphore.Weighted
 	readers *storage.Readers
+	drafter *storage.Drafter
 
 	changing sync.Mutex // guards holds, their records and their drafts; held during I/O
 	holds    map[string]*hold
@@ -87,7 +89,7 @@ type Set struct {
 func Open(data string, store *storage.Store, makeRoom func(context.Context, int64) error, log *slog.Logger) *Set {
 	s := &Set{
 		dir: filepath.Join(data, Folder), store: store, makeRoom: makeRoom, log: log,
-		copying: semaphore.NewWeighted(maxCopying), readers: storage.NewReaders(),
+		copying: semaphore.NewWeighted(maxCopying), readers: storage.NewReaders(), drafter: storage.NewDrafter(descriptors.PassedFiles()),
 		added: make(chan struct{}, 1), holds: map[string]*hold{}, keys: map[source.Key]int{},
 	}
 	_ = s.scan() // List tries again.

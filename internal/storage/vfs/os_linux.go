@@ -53,13 +53,22 @@ const zfsMagic = 0x2fc12fc1
 
 // CreateUnnamed creates a file in dir that vanishes unless LinkOpen names it.
 func CreateUnnamed(dir *os.File, mode os.FileMode) (*os.File, error) {
+	return new(Creator).CreateUnnamed(dir, mode)
+}
+
+// Creator makes unnamed files on one filesystem, and looks only once at what kind that is.
+type Creator struct{ checked bool }
+
+// CreateUnnamed is as the function.
+func (c *Creator) CreateUnnamed(dir *os.File, mode os.FileMode) (*os.File, error) {
 	if err := checkProc(); err != nil {
 		return nil, err // LinkOpen would fail
 	}
 	var filesystem unix.Statfs_t
-	if unix.Fstatfs(int(dir.Fd()), &filesystem) == nil && filesystem.Type == unix.FUSE_SUPER_MAGIC {
+	if !c.checked && unix.Fstatfs(int(dir.Fd()), &filesystem) == nil && filesystem.Type == unix.FUSE_SUPER_MAGIC {
 		return nil, errors.ErrUnsupported // Some FUSE servers make such a file, and then cannot name it.
 	}
+	c.checked = true
 	fd, err := unix.Openat(int(dir.Fd()), ".", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, uint32(mode))
 	if err != nil {
 		return nil, os.NewSyscallError("open", err)

@@ -54,7 +54,7 @@ func Sync(files ...*os.File) error {
 		found, _ = filesystems.LoadOrStore(first.Dev, new(syncQueue))
 	}
 	q := found.(*syncQueue)
-	g, leads := q.join(files[0])
+	g, leads := q.join(files[0], max(len(files)-1, 1)) // A file may come with its folder.
 	defer q.leave(g)
 	if g == nil {
 		return syncEach(files)
@@ -74,11 +74,11 @@ func Sync(files ...*os.File) error {
 	return writeErrors(files)
 }
 
-// join returns the group that a call belongs to, or nil, and whether it is the first there.
-func (q *syncQueue) join(file *os.File) (_ *syncGroup, first bool) {
+// join returns the group that a call for so many files belongs to, or nil, and whether it is the first there.
+func (q *syncQueue) join(file *os.File, count int) (_ *syncGroup, first bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.alone+q.grouped < maxAlone && q.next == nil {
+	if q.alone+q.grouped+count <= maxAlone && q.next == nil {
 		q.alone++
 		return nil, false
 	}
@@ -87,7 +87,7 @@ func (q *syncQueue) join(file *os.File) (_ *syncGroup, first bool) {
 		q.next.done.Lock()
 	}
 	q.grouped++
-	q.next.members++
+	q.next.members += count
 	return q.next, first
 }
 

@@ -17,16 +17,16 @@ func TestASyncSharesOnlyAGroupThatHasNotBegun(t *testing.T) {
 	}
 	var q syncQueue
 	for range maxAlone {
-		if g, _ := q.join(file); g != nil {
+		if g, _ := q.join(file, 1); g != nil {
 			t.Fatal("a few syncs make a group")
 		}
 	}
-	first, leads := q.join(file)
-	if same, alsoLeads := q.join(file); first == nil || !leads || same != first || alsoLeads {
+	first, leads := q.join(file, 1)
+	if same, alsoLeads := q.join(file, 1); first == nil || !leads || same != first || alsoLeads {
 		t.Fatal("two more do not make one group with one leader")
 	}
 	q.lead(first)
-	if later, leads := q.join(file); later == first || !leads {
+	if later, leads := q.join(file, 1); later == first || !leads {
 		t.Error("a sync has joined a group that has begun")
 	}
 	if first.synced {

@@ -1,0 +1,91 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/pack"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// ImportPack stores some small files as one pack, and returns the pack's record. Contents has those of the table's files, whose keys
+// are SHA256 keys. It takes room beside the reservation's, until [Reservation.Imported] is called for each file.
+func (r *Reservation) ImportPack(ctx context.Context, table pack.Table, contents [][]byte) (_ Record, err error) {
+	s, key := r.store, table.Key()
+	for row, content := range contents {
+		keys := []source.Key{table[row], gitKeyOf(content)}
+		r.claimImport(keys)
+		if err := errors.Join(beforeImport(ctx, keys), s.announceTwins(keys[0], s.Twins(keys[0])), s.announceTwins(keys[1], s.Twins(keys[0]))); err != nil {
+			return Record{}, err
+		}
+	}
+	if err := beforeImport(ctx, []source.Key{key}); err != nil {
+		return Record{}, err
+	}
+	f, err := s.Open(ctx, key)
+	if err != nil {
+		return Record{}, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	whole, release := PackBuffer(key.Size)
+	defer release()
+	whole = append(whole[:0], table.Head()...)
+	for _, content := range contents {
+		whole = append(whole, content...)
+	}
+	if err := f.writeAll(append(whole, table.Tail()...)); err != nil {
+		return Record{}, err
+	}
+	f.changing.Lock()
+	f.imported = true
+	f.changing.Unlock()
+	return f.Seal(ctx)
+}
+
+// writeAll gives a file the pieces that it lacks.
+func (f *File) writeAll(whole []byte) error {
+	for piece, content := range slices.Collect(slices.Chunk(whole, int(f.layout.PieceLength))) {
+		if _, held := f.Claim(piece); held {
+			continue
+		}
+		w := f.Write(piece, nil)
+		_, err := w.Write(content)
+		if err == nil {
+			_, err = w.Commit()
+		}
+		if w.Abort(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ImportPacked is Import for the files at some indexes, whose SHA256 keys are known. It imports only those that the store has in packs
+// already, and that are right on the disk. The others get a zero record.
+func (r *Reservation) ImportPacked(ctx context.Context, indexes []int, keys []source.Key) ([]Record, error) {
+	s, keys := r.store, slices.Clone(keys)
+	for i, key := range keys {
+		if _, packed := s.PackOf(key); !packed {
+			keys[i] = source.Key{}
+		}
+	}
+	r.claimImport(keys)
+	bundle := s.ReadSmall(ctx, keys)
+	defer bundle.Release()
+	for i, record := range bundle.Records {
+		if !record.Sealed {
+			continue
+		} else if err := beforeImport(ctx, s.Alike(record.Key)); err != nil {
+			return nil, err
+		}
+		r.Imported(indexes[i])
+	}
+	return bundle.Records, ctx.Err()
+}
+
+// Imported gives back the room of the import at an index, which is in a pack now.
+func (r *Reservation) Imported(index int) {
+	r.Spend(r.imports[index].cost())
+	r.stored.Add(r.imports[index].Size)
+}
