@@ -1,0 +1,2 @@
+// Package packs tests releases of many small files with real processes.
+package packs
