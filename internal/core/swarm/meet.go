@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"github.com/kettle-swarm/kettle/internal/kx"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -132,7 +133,7 @@ func (s *Swarm) addConnections() {
 			s.down.intake += n.rate
 		}
 	}
-	wanted := min(int(s.down.intake/coreRate)+1, maxConnections)
+	wanted := min(int(s.down.intake/coreRate)+1, kx.Links)
 	if len(s.neighbours) >= wanted {
 		return
 	}
