@@ -3,7 +3,6 @@
 package chunk
 
 import (
-	"github.com/kettle-swarm/kettle/internal/kx"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -47,7 +46,7 @@ func Get(length int) Buffer {
 	if m == nil && huge {
 		m = fromHugePages(&pools[size], Alignment<<size)
 	} else if m == nil {
-		m = &memory{bytes: aligned(Alignment<<size + kx.InPlace*Alignment), pool: &pools[size]}
+		m = &memory{bytes: aligned(Alignment << size), pool: &pools[size]}
 	}
 	m.references.Store(1)
 	return Buffer{Bytes: m.bytes[:length], memory: m}

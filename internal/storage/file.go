@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"errors"
-	"github.com/kettle-swarm/kettle/internal/kx"
 	"io"
 	"io/fs"
 	"sync"
@@ -44,9 +43,7 @@ type File struct {
 	swapping   sync.RWMutex // guards data; held for writing together with the first three
 	mu         sync.Mutex   // guards the last group of fields; never held during I/O
 
-	viewed sync.Once
-	view   *vfs.View
-	named  bool // the file's names are durable
+	named bool // the file's names are durable
 	// readOnly is set if the disk refused the writes that opening makes. It changes with every lock held.
 	readOnly bool
 	data     vfs.File
@@ -190,12 +187,6 @@ func (f *File) ReadAt(p []byte, off int64) (int, error) {
 
 // ReadChunk is ReadAt into a buffer, which the caller must release and not write to. The bytes are within one chunk.
 func (f *File) ReadChunk(offset, length int64) (chunk.Buffer, error) {
-	if kx.MapSend > 0 && f.frozen {
-		f.viewed.Do(func() { f.view = vfs.NewView(f.data, f.layout.Size) })
-		if b := f.view.Bytes(offset, length); b != nil {
-			return chunk.Buffer{Bytes: b}, nil
-		}
-	}
 	b := chunk.Get(int(length))
 	if n, err := f.ReadAt(b.Bytes, offset); n < len(b.Bytes) {
 		b.Release()

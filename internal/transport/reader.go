@@ -3,7 +3,6 @@ package transport
 import (
 	"errors"
 	"fmt"
-	"github.com/kettle-swarm/kettle/internal/kx"
 	"io"
 	"net"
 	"os"
@@ -136,9 +135,6 @@ func (r *reader) fill(body []byte) error {
 	buffer := buffers.Get().(*[bufferLength]byte)
 	defer buffers.Put(buffer)
 	record := buffer[:len(body)+seal.Overhead]
-	if kx.InPlace > 0 && cap(body) >= len(record) {
-		record = body[:len(record)]
-	}
 	for have, allowed := 0, 0; have < len(record); {
 		if have == allowed {
 			more, err := r.link.transport.downloadLimit.Load().take(r.link.ctx, len(record)-have)

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
-	"github.com/kettle-swarm/kettle/internal/kx"
 	"io"
 	"net"
 	"slices"
@@ -52,9 +51,6 @@ func local(conn net.Conn) *stream {
 
 func secure(conn net.Conn, side func(net.Conn, *tls.Config) *seal.Handshake, cfg *tls.Config) *stream {
 	limitUnsent(conn, 2*wire.MaxData)
-	if c, ok := conn.(*net.TCPConn); ok && kx.Rcvbuf > 0 {
-		_ = c.SetReadBuffer(kx.Rcvbuf << 10)
-	}
 	return &stream{socket: conn, handshake: side(conn, cfg)}
 }
 

@@ -1,7 +1,6 @@
 package swarm
 
 import (
-	"github.com/kettle-swarm/kettle/internal/kx"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -133,7 +132,7 @@ func (s *Swarm) addConnections() {
 			s.down.intake += n.rate
 		}
 	}
-	wanted := min(int(s.down.intake/coreRate)+1, kx.Links)
+	wanted := min(int(s.down.intake/coreRate)+1, maxConnections)
 	if len(s.neighbours) >= wanted {
 		return
 	}

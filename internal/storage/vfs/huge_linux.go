@@ -3,7 +3,6 @@ package vfs
 import (
 	"context"
 	"errors"
-	"github.com/kettle-swarm/kettle/internal/kx"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -31,12 +30,10 @@ var (
 //
 // It is safe for concurrent use, and a nil one does nothing.
 type HugePages struct {
-	file        *os.File
-	runs        []sync.Once
-	made, asked []atomic.Bool
-	filled      []atomic.Int64
-	refused     atomic.Bool  // The kernel is too old, or has no huge pages to give.
-	skipped     atomic.Int64 // runs
+	file    *os.File
+	runs    []sync.Once
+	refused atomic.Bool  // The kernel is too old, or has no huge pages to give.
+	skipped atomic.Int64 // runs
 
 	// The kernel moves only what is mapped. The file is mapped once, since every change of a mapping waits for every move.
 	mu      sync.RWMutex
@@ -49,11 +46,11 @@ func NewHugePages(f File, size int64) *HugePages {
 		return nil
 	}
 	file := f.(osFile).File
-	m, err := mapAligned(file, size, unix.PROT_READ|unix.PROT_WRITE)
+	m, err := mapAligned(file, size, unix.PROT_NONE)
 	if err != nil {
 		return nil
 	}
-	return &HugePages{file: file, runs: make([]sync.Once, size/hugeRun+1), mapping: m, made: make([]atomic.Bool, size/hugeRun+1), asked: make([]atomic.Bool, size/hugeRun+1), filled: make([]atomic.Int64, size/hugeRun+1)}
+	return &HugePages{file: file, runs: make([]sync.Once, size/hugeRun+1), mapping: m}
 }
 
 // Close must come before the file is closed or settled. Until then, the file counts as open for writing.
@@ -76,48 +73,12 @@ func (h *HugePages) Prepare(offset int64) (grown bool) {
 	if h == nil || h.refused.Load() {
 		return false
 	}
-	for r := offset/hugeRun + 1; r <= offset/hugeRun+int64(kx.Ahead) && r < int64(len(h.runs)); r++ {
-		if !h.asked[r].Load() && !h.asked[r].Swap(true) {
-			go h.prepare(r*hugeRun, true)
-		}
-	}
-	return h.prepare(offset, false)
-}
-
-//go:noescape
-func streamCopy(dst, src *byte, n int)
-
-// Write copies.
-func (h *HugePages) Write(p []byte, offset int64) bool {
-	if h == nil || kx.Map == 0 || len(p)%128 != 0 || !h.made[offset/hugeRun].Load() {
-		return false
-	}
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	end := offset + int64(len(p))
-	if end > int64(len(h.mapped)) {
-		return false
-	}
-	if kx.NT > 0 {
-		streamCopy(&h.mapped[offset], &p[0], len(p))
-	} else {
-		copy(h.mapped[offset:], p)
-	}
-	if start := offset - offset%hugeRun; kx.Map == 1 {
-		_ = unix.Madvise(h.mapped[offset-offset%hugePage:][:hugePage], unix.MADV_DONTNEED)
-	} else if h.filled[offset/hugeRun].Add(int64(len(p))) == hugeRun {
-		_ = unix.Madvise(h.mapped[start:][:hugeRun], unix.MADV_DONTNEED)
-	}
-	return true
-}
-
-func (h *HugePages) prepare(offset int64, ahead bool) (grown bool) {
 	h.runs[offset/hugeRun].Do(func() { // Other writers wait, since the kernel gives up on pages that are in use.
 		if !collapses.allows() {
 			h.skipped.Add(1)
 			return
 		}
-		if err := h.collapse(offset-offset%hugeRun, ahead); err != nil && !errors.Is(err, unix.EAGAIN) {
+		if err := h.collapse(offset - offset%hugeRun); err != nil && !errors.Is(err, unix.EAGAIN) {
 			h.refused.Store(true)
 		}
 		grown = true
@@ -126,7 +87,7 @@ func (h *HugePages) prepare(offset int64, ahead bool) (grown bool) {
 }
 
 // collapse moves a run to huge pages, and fills its holes. EAGAIN says nothing about other runs.
-func (h *HugePages) collapse(start int64, ahead bool) error {
+func (h *HugePages) collapse(start int64) error {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	end := min(start+hugeRun, int64(len(h.mapped)))
@@ -140,9 +101,6 @@ func (h *HugePages) collapse(start int64, ahead bool) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), runSaving)
 	defer cancel()
-	if ahead {
-		ctx = context.Background()
-	}
 	if collapsing.Acquire(ctx, end-start) != nil { // On a busy machine, turns come more slowly than a fast link fills runs.
 		h.skipped.Add(1)
 		return unix.EAGAIN
@@ -151,8 +109,5 @@ func (h *HugePages) collapse(start int64, ahead bool) error {
 	run := h.mapped[start:end]
 	var err error
 	collapses.paid(cpuTime(func() { err = unix.Madvise(run, unix.MADV_COLLAPSE) }))
-	if h.made[start/hugeRun].Store(err == nil); kx.Map == 2 {
-		return err
-	}
 	return errors.Join(err, unix.Madvise(run, unix.MADV_DONTNEED)) // That only unmaps them.
 }

@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"github.com/kettle-swarm/kettle/internal/kx"
 	"os"
 	"runtime/debug"
 	"unsafe"
@@ -19,7 +18,7 @@ func mapAligned(file *os.File, size int64, protection int) (mapping, error) {
 	}
 	m := mapping{room, room[-uintptr(unsafe.Pointer(&room[0]))%hugePage:][:size-size%hugePage]}
 	start, length := unsafe.Pointer(&m.mapped[0]), uintptr(len(m.mapped))
-	if _, err = unix.MmapPtr(int(file.Fd()), 0, start, length, protection, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+	if _, err = unix.MmapPtr(int(file.Fd()), 0, start, length, protection, unix.MAP_PRIVATE|unix.MAP_FIXED); err != nil {
 		m.unmap()
 	}
 	return m, err
@@ -61,16 +60,8 @@ func (v *View) Read(offset, length int64, test func([]byte) bool) (ok bool) {
 		}
 	}()
 	ok = test(v.mapped[offset:end])
-	if passed := v.mapped[offset-offset%hugePage : end-end%hugePage]; len(passed) > 0 && kx.Late == 0 {
+	if passed := v.mapped[offset-offset%hugePage : end-end%hugePage]; len(passed) > 0 {
 		_ = unix.Madvise(passed, unix.MADV_DONTNEED) // Or they would count as the process's memory until Close.
 	}
 	return ok
-}
-
-// Bytes returns a part.
-func (v *View) Bytes(offset, length int64) []byte {
-	if offset+length > int64(len(v.mapped)) {
-		return nil
-	}
-	return v.mapped[offset : offset+length : offset+length]
 }
