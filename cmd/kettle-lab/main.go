@@ -52,6 +52,6 @@ func newRootCommand() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 	}
 	root.AddCommand(newDemoCommand(), newSimCommand(), newRunCommand(), newSweepCommand(), newTrialCommand(),
-		newBenchCommand(), newSpeedCommand(), newReportCommand(), newHubCommand(), newVolumeCommand())
+		newBenchCommand(), newSpeedCommand(), newReportCommand(), newTimelineCommand(), newHubCommand(), newVolumeCommand())
 	return root
 }

@@ -6,7 +6,8 @@ import (
 )
 
 // Ticks is a reading of the time that all the machine's cores have spent since it started.
-type Ticks struct{ busy, idle int64 }
+// Disk is the idle time in which a task waited for a disk, and Idle is the rest.
+type Ticks struct{ Busy, Disk, Idle int64 }
 
 // MachineTicks takes a reading. Time that a hypervisor took away counts as busy.
 func MachineTicks() (Ticks, error) {
@@ -20,11 +21,11 @@ func MachineTicks() (Ticks, error) {
 	if err != nil {
 		return Ticks{}, fmt.Errorf("read /proc/stat: %w", err)
 	}
-	return Ticks{busy: user + nice + system + irq + softirq + steal, idle: idle + iowait}, nil
+	return Ticks{Busy: user + nice + system + irq + softirq + steal, Disk: iowait, Idle: idle}, nil
 }
 
 // BusySince returns the share of the machine that was busy since an earlier reading.
 func (t Ticks) BusySince(earlier Ticks) float64 {
-	busy := t.busy - earlier.busy
-	return float64(busy) / float64(max(1, busy+t.idle-earlier.idle))
+	busy := t.Busy - earlier.Busy
+	return float64(busy) / float64(max(1, busy+t.Disk+t.Idle-earlier.Disk-earlier.Idle))
 }
