@@ -61,7 +61,7 @@ func (r Record) awaited(from, to Sample) activity {
 	switch {
 	case r.Listed == 0 || (from.At+to.At)/2 < r.Listed:
 		return awaitingListing
-	case to.Arrived == 0:
+	case to.Arrived < firstPiece:
 		return awaitingFirstPiece
 	case from.Arrived < 1:
 		return awaitingPieces

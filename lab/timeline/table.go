@@ -11,6 +11,9 @@ import (
 // lastNamed is how many of the last machines a table names.
 const lastNamed = 5
 
+// firstPiece is the share of a release that counts as its first piece. A smaller one may be only a configuration file.
+const firstPiece = 1e-4
+
 // A phase ends, on one machine, at the time that its function returns. That is infinite if the phase never ended.
 type phase struct {
 	name string
@@ -19,7 +22,7 @@ type phase struct {
 
 var phases = []phase{
 	{"Files listed", func(r Record) float64 { return cmp.Or(r.Listed, math.Inf(1)) }},
-	{"First piece", func(r Record) float64 { return r.reached(math.SmallestNonzeroFloat64) }},
+	{"First piece", func(r Record) float64 { return r.reached(firstPiece) }},
 	{"Half of the bytes", func(r Record) float64 { return r.reached(0.5) }},
 	{"All bytes", func(r Record) float64 { return r.reached(1) }},
 	{"Verified and placed", Record.wait},
