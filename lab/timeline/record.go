@@ -61,10 +61,11 @@ func Run(ctx context.Context, name, device string, pull *exec.Cmd) (Record, erro
 	if err := pull.Start(); err != nil {
 		return Record{}, err
 	}
-	ended := make(chan error)
+	ended := make(chan struct{})
 	go func() {
 		r.listen(events)
-		ended <- pull.Wait()
+		_ = pull.Wait() // The record has the exit code.
+		close(ended)
 	}()
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
