@@ -133,6 +133,7 @@ func additions(files []local.Addition) []node.Addition {
 	for i, f := range files {
 		additions[i] = node.Addition{
 			Path: f.Path, File: f.File, Open: f.Open, Size: f.Size, Device: f.Device, URL: f.URL, Private: f.Private, Repo: f.Repo, Token: f.Token,
+			Untouched: f.Untouched,
 		}
 	}
 	return additions

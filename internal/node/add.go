@@ -25,6 +25,8 @@ type Addition struct {
 	// Size and Device are what the caller says of a file that is not open, for planning. They are checked when it is read.
 	Size   int64
 	Device uint64
+	// Untouched, if set, reports whether the file has certainly not changed since it could first be read. It is called once all are stored.
+	Untouched func() bool
 	// URL, if set, is the bare server that the file came from.
 	URL string
 	// Private keeps the addition from being pulled by its identifier.

@@ -240,10 +240,13 @@ func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index 
 }
 
 // checkOriginals fails unless the files are still what was stored of them, since the identifier could else name a mix of two
-// states. It compares the bytes, because a write through a mapping need not move a file's times.
+// states. Unless the caller has watched a file, it compares the bytes, because a write through a mapping need not move a file's times.
 func (in imported) checkOriginals(ctx context.Context) error {
 	p, stored, readers := in.plan, in.listing.Files, storage.NewReaders()
 	return p.each(ctx, func(ctx context.Context, i int) error {
+		if untouched := p.files[i].Untouched; untouched != nil && untouched() {
+			return nil
+		}
 		return p.files[i].use(func(f Addition) error { return p.node.checkOriginal(ctx, f.File, stored[i], readers) })
 	})
 }

@@ -30,6 +30,7 @@
 //	fleet                 → machine…, fleet
 //
 // A file that was sent without its descriptor is asked for when it is needed, with borrow, which lent answers.
+// A caller that watches its files is asked, once they are stored, which of them are untouched.
 // A caller that copies to another disk answers each sealed with a receipt.
 // A caller that has sent a plan is told a new one before anything changes, and answers that with keep.
 // A problem may take the place of any reply, and ends the exchange.
@@ -88,8 +89,9 @@ type request struct {
 	Expand       *expandRequest     `json:"expand,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`
 	Manage       *inventory.Request `json:"manage,omitempty"`
-	File         *Addition          `json:"file,omitempty"` // comes with a descriptor, unless that is to be borrowed
-	Lent         bool               `json:"lent,omitempty"` // comes with the descriptors, in order
+	File         *Addition          `json:"file,omitempty"`      // comes with a descriptor, unless that is to be borrowed
+	Lent         bool               `json:"lent,omitempty"`      // comes with the descriptors, in order
+	Untouched    []int              `json:"untouched,omitempty"` // answers AskUntouched
 	ResolveOrder *resolveRequest    `json:"pin,omitempty"`
 	Order        *wire.Order        `json:"order,omitempty"`
 	Standing     *orders.Request    `json:"standing,omitempty"`
@@ -118,8 +120,9 @@ type reply struct {
 	Status       *status.Node      `json:"status,omitempty"`
 	Hub          string            `json:"hub,omitempty"`
 	Congestion   string            `json:"congestion,omitempty"`
-	Borrow       *int              `json:"borrow,omitempty"`   // the index of a file of an addition
-	Also         []int             `json:"also,omitempty"`     // comes with Borrow: more that may be lent with it
+	Borrow       *int              `json:"borrow,omitempty"` // the index of a file of an addition
+	Also         []int             `json:"also,omitempty"`   // comes with Borrow: more that may be lent with it
+	AskUntouched bool              `json:"ask_untouched,omitempty"`
 	Endpoint     bool              `json:"endpoint,omitempty"` // comes with a descriptor
 	Report       *inventory.Report `json:"report,omitempty"`
 	Waiting      string            `json:"waiting,omitempty"`
@@ -183,6 +186,9 @@ type Addition struct {
 	// Size and Device describe a file that is not open throughout.
 	Size   int64  `json:"size,omitempty"`
 	Device uint64 `json:"device,omitempty"`
+	// Watched is set by the client if it will answer AskUntouched, and Untouched by the server, for the node.
+	Watched   bool        `json:"watched,omitempty"`
+	Untouched func() bool `json:"-"`
 	// File is open throughout. If it is nil, Open is called each time that the node reads the file, and its caller closes that.
 	File *os.File                 `json:"-"`
 	Open func() (*os.File, error) `json:"-"`

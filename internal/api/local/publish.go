@@ -120,7 +120,9 @@ func (c Client) await(ctx context.Context, first request, files []Addition, wait
 		return reply{}, err
 	}
 	defer call.hangUp()
-	for _, f := range files {
+	lent := watchOriginals(files)
+	defer lent.watch.Close()
+	for _, f := range lent.files {
 		call.tell(request{File: &f}, f.File)
 	}
 	for {
@@ -129,9 +131,12 @@ func (c Client) await(ctx context.Context, first request, files []Addition, wait
 		case err == nil && r.Waiting != "":
 			waiting(r.Waiting)
 		case err == nil && r.Borrow != nil:
-			if err := call.lend(files, append([]int{*r.Borrow}, r.Also...)); err != nil {
+			if err := call.lend(lent.files, append([]int{*r.Borrow}, r.Also...)); err != nil {
 				return reply{}, err
 			}
+		case err == nil && r.AskUntouched:
+			call.tell(request{Untouched: lent.untouched()}, nil)
+			lent.watch.Close() // That takes milliseconds, which pass while the node goes on.
 		case err == nil && c.takePlan(call, r):
 		case err == nil && r.Stored && confirm != nil:
 			if err := confirm(); err != nil {

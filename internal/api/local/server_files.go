@@ -287,6 +287,7 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 	if err := manifest.CheckPaths(paths); err != nil {
 		return errcode.New(errcode.Invalid, "%w", err)
 	}
+	x.setUntouched(ctx, files)
 	return use(files)
 }
 
