@@ -16,42 +16,21 @@ import (
 // survey reads data that has no claims once, fills in its annex, and returns a complete table. It passes each span to
 // also, in order.
 //
-// The whole-file hash cannot be split and is the slowest part, so it has a goroutine to itself.
+// The whole-file hash cannot be split and is the slowest part, so it has a goroutine to itself. That hash leaves half of a core's
+// SHA unit idle, which hashes the pieces in the same time.
 func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a annex, also ...spanFunc) (*table, error) {
-	// ends returns the piece of a span, and whether the span is its last.
-	ends := func(span []byte, offset int64) (int, bool) {
-		piece := int(offset / layout.PieceLength)
-		return piece, offset+int64(len(span)) == layout.Offset(piece)+layout.Length(piece)
-	}
 	t := newTable(layout)
-	linker := manifest.NewLinker(layout, t.state)
-	link := func(span []byte, offset int64) error {
-		_, _ = linker.Write(span)
-		if piece, last := ends(span, offset); last {
-			a.putMidstates(piece, linker.Midstates())
-			t.set(piece, proof{Claim{Start: t.state}, linker.End(piece)})
-			linker = manifest.NewLinker(layout, t.state)
+	p := newPieceHasher(layout, 0, t.state, nil, a.secret)
+	hash := func(span []byte, _ int64) error {
+		if p.add(span); p.offset == layout.Offset(p.piece)+layout.Length(p.piece) {
+			found := p.proof()
+			a.put(p.piece, found.Hash, p.tags, p.midstates())
+			t.set(p.piece, found)
+			p = newPieceHasher(layout, p.piece+1, t.state, nil, a.secret)
 		}
 		return nil
 	}
-	layer, tree := make([]manifest.Hash, layout.Pieces()), manifest.NewPieceHasher(layout)
-	var tags []byte
-	hash := func(span []byte, offset int64) error {
-		_, _ = tree.Write(span)
-		tags = a.secret.appendTags(tags, span, offset)
-		if piece, last := ends(span, offset); last {
-			layer[piece] = tree.Sum()
-			a.put(piece, layer[piece], tags, nil)
-			tree.Reset()
-			tags = tags[:0]
-		}
-		return nil
-	}
-	err := fanOut(ctx, data, 0, layout.Size, append([]spanFunc{link, hash}, also...)...)
-	for piece, hash := range layer {
-		t.proofs[piece].Hash = hash
-	}
-	return t, err
+	return t, fanOut(ctx, data, 0, layout.Size, append([]spanFunc{hash}, also...)...)
 }
 
 // fanOut reads a range of src once, and passes each span to all users, in order. They run side by side.
