@@ -71,7 +71,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool, by invent
 			noteURL = func() { n.listings.NoteRelease(ctx, target, l, l.Files, "") }
 		}
 	}
-	in, err := n.importFiles(ctx, files, folder, !by.Operator, func(int64) {})
+	in, err := n.importFiles(ctx, files, folder, importManner{byUser: !by.Operator, show: func(int64) {}})
 	defer in.Release()
 	if err == nil {
 		err = in.checkOriginals(ctx)

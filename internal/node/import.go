@@ -34,11 +34,19 @@ type imported struct {
 	Release func()
 }
 
-// importFiles stores a file, or the files of a folder. ByUser counts them towards the users' half of the store. The caller
-// must check the originals before it uses the identifier, and release the
-// result, even after an error. New files are closed to all until [listings.Service.OpenImported].
-func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser bool, show func(percent int64),
-) (in imported, err error) {
+// importManner is how an import for a publish differs from one for an addition.
+type importManner struct {
+	// byUser counts the files towards the users' half of the store.
+	byUser bool
+	// readBackLater is as in [storage.Import].
+	readBackLater bool
+	// show is told the progress every second.
+	show func(percent int64)
+}
+
+// importFiles stores a file, or the files of a folder. The caller must check the originals before it uses the identifier, and release
+// the result, even after an error. New files are closed to all until [listings.Service.OpenImported].
+func (n *Node) importFiles(ctx context.Context, files []Addition, folder bool, how importManner) (in imported, err error) {
 	in = imported{listing: source.Listing{Taken: time.Now()}, ids: map[string]manifest.Hash{}, Release: func() {}}
 	pathBytes := 0
 	for _, f := range files {
@@ -47,11 +55,11 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 	if problem := wire.CheckListing(len(files), pathBytes); problem != nil {
 		return in, problem
 	}
-	plan, err := n.planImports(files)
+	plan, err := n.planImports(files, how)
 	if err != nil {
 		return in, err
 	}
-	room, release, err := plan.reserve(ctx, byUser)
+	room, release, err := plan.reserve(ctx, how.byUser)
 	if err != nil {
 		return in, err
 	}
@@ -60,7 +68,7 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder, byUser
 	n.rush(len(files), bytes)
 	defer everySecond(func() {
 		done, all := room.Stored()
-		show(100 * done / max(all, 1))
+		how.show(100 * done / max(all, 1))
 	})()
 	stored := make([]source.Entry, len(files))
 	err = plan.each(n.listings.Importing(ctx), func(ctx context.Context, i int) error {
@@ -100,7 +108,7 @@ type importPlan struct {
 }
 
 // planImports asks once for each filesystem whether the store can reflink from it.
-func (n *Node) planImports(files []Addition) (*importPlan, error) {
+func (n *Node) planImports(files []Addition, how importManner) (*importPlan, error) {
 	p := &importPlan{node: n, files: files, first: make([]storage.Import, len(files)), keys: make([]source.Key, len(files))}
 	clones := map[uint64]bool{} // by device
 	for i, f := range files {
@@ -116,7 +124,7 @@ func (n *Node) planImports(files []Addition) (*importPlan, error) {
 				return nil, fmt.Errorf("%s: %w", f.Path, err)
 			}
 		}
-		p.first[i] = storage.Import{Size: info.Size, Copy: !clones[info.Device]}
+		p.first[i] = storage.Import{Size: info.Size, Copy: !clones[info.Device], ReadBackLater: how.readBackLater}
 	}
 	return p, nil
 }
@@ -240,7 +248,7 @@ func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index 
 }
 
 // checkOriginals fails unless the files are still what was stored of them, since the identifier could else name a mix of two
-// states. Unless the caller has watched a file, it compares the bytes, because a write through a mapping need not move a file's times.
+// states. Unless the caller has watched a file, it compares the bytes, since a write through a mapping need not move a file's times.
 func (in imported) checkOriginals(ctx context.Context) error {
 	p, stored, readers := in.plan, in.listing.Files, storage.NewReaders()
 	return p.each(ctx, func(ctx context.Context, i int) error {

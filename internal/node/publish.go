@@ -89,9 +89,9 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return n.names.PublishPart(ctx, target, part, shards, nil, waiting)
 	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
-	in, err := n.importFiles(ctx, files, folder, false, func(percent int64) {
+	in, err := n.importFiles(ctx, files, folder, importManner{readBackLater: true, show: func(percent int64) {
 		waiting(n.names.WithTrouble(fmt.Sprintf("the node is %d%% through storing and hashing the files", percent)))
-	})
+	}})
 	defer in.Release()
 	if err != nil {
 		return names.Outcome{}, err

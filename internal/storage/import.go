@@ -47,17 +47,18 @@ func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra
 	if err != nil {
 		return nil, err
 	}
-	var copyFrom *io.SectionReader
+	from := intake{path: temp, readBackLater: in.ReadBackLater, isTwin: how == asTwin, extra: extra}
 	if how == byCopy {
-		copyFrom = io.NewSectionReader(body, 0, in.Size)
+		from.copyFrom = io.NewSectionReader(body, 0, in.Size)
 	}
-	records, err := s.ingest(ctx, temp, copyFrom, how == asTwin, extra, func(keys []source.Key) error {
+	from.accept = func(keys []source.Key) error {
 		if after, err := src.Stat(); err != nil || after.Size() != in.Size || !after.ModTime().Equal(before.ModTime()) {
 			return errUnsteady
 		}
 		r.claimImport(keys)
 		return nil
-	})
+	}
+	records, err := s.ingest(ctx, from)
 	if err == nil {
 		r.Spend(body.left)
 		r.stored.Add(in.Size)
@@ -175,7 +176,7 @@ func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
 	if err := s.spool(ctx, temp, r); err != nil {
 		return Record{}, err
 	}
-	records, err := s.ingest(ctx, temp, nil, false, nil, func([]source.Key) error { return nil })
+	records, err := s.ingest(ctx, intake{path: temp, accept: func([]source.Key) error { return nil }})
 	if err != nil {
 		return Record{}, classify(err)
 	}
@@ -253,33 +254,59 @@ func (in staged) record(key source.Key) Record {
 	return record
 }
 
-// ingest hashes the data at path and seals it under all its keys, provided that accept takes those. If copyFrom is set,
-// the data is copied from there in the same pass. The inode of a twin may take its place, unless linkTwin
-// has made the path.
-func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionReader, isTwin bool,
-	extra []source.Key, accept func([]source.Key) error,
-) ([]Record, error) {
+// intake is some data on its way from a temporary name into the store.
+type intake struct {
+	path string
+	// copyFrom, if set, is copied to path as it is hashed. The copy is then read again, unless readBackLater is set.
+	copyFrom      *io.SectionReader
+	readBackLater bool
+	// isTwin is set if linkTwin has made the path. Otherwise the inode of a twin may take its place.
+	isTwin bool
+	// extra are keys that the data must match, beside those of its content.
+	extra []source.Key
+	// accept may refuse the data, once its keys are known.
+	accept func([]source.Key) error
+}
+
+// take hashes the data, and returns it open for reading.
+func (sv *surveyor) take(ctx context.Context, from intake) (data vfs.File, err error) {
+	if from.copyFrom == nil {
+		if data, err = sv.store.fs.Open(from.path, vfs.Read); err != nil {
+			return nil, err
+		}
+		var info vfs.Info
+		if info, err = data.Stat(); err == nil {
+			err = sv.survey(ctx, data, info.Size, ignore)
+		}
+	} else {
+		size := from.copyFrom.Size()
+		data, err = sv.store.create(from.path, size, func(write spanFunc) error { return sv.survey(ctx, from.copyFrom, size, write) })
+		if errors.Is(err, io.EOF) {
+			return nil, errUnsteady
+		} else if err != nil {
+			return nil, err
+		}
+		if !from.readBackLater { // What was hashed is what was written, which need not be what the copy has now.
+			err = Excerpt{Data: data, Layout: sv.table.layout, Layer: sv.table.layer(), annex: sv.annex}.Check(ctx)
+		}
+	}
+	if err != nil {
+		_ = data.Close() // It was only read.
+		return nil, err
+	}
+	return data, nil
+}
+
+// ingest hashes some data, and seals it under all its keys.
+func (s *Store) ingest(ctx context.Context, from intake) ([]Record, error) {
 	sv := surveyor{store: s}
 	defer sv.close()
-	var data vfs.File
-	var err error
-	if copyFrom != nil {
-		data, err = s.create(path, copyFrom.Size(), func(write spanFunc) error { return sv.survey(ctx, copyFrom, copyFrom.Size(), write) })
-	} else {
-		data, err = s.fs.Open(path, vfs.Read)
-	}
-	if errors.Is(err, io.EOF) {
-		return nil, errUnsteady
-	} else if err != nil {
+	data, err := sv.take(ctx, from)
+	if err != nil {
 		return nil, err
 	}
 	defer data.Close()
 	info, err := data.Stat()
-	if err == nil && copyFrom == nil {
-		err = sv.survey(ctx, data, info.Size, ignore)
-	} else if err == nil { // What was hashed is what was written, which need not be what the copy has now.
-		err = Excerpt{Data: data, Layout: sv.table.layout, Layer: sv.table.layer(), annex: sv.annex}.Check(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -288,16 +315,16 @@ func (s *Store) ingest(ctx context.Context, path string, copyFrom *io.SectionRea
 		return nil, ErrChanged
 	}
 	sum, _ := t.sum()
-	keys, err := importKeys(ctx, data, source.Key{Kind: source.SHA256, Digest: sum, Size: info.Size}, sv.gitKey, extra)
+	keys, err := importKeys(ctx, data, source.Key{Kind: source.SHA256, Digest: sum, Size: info.Size}, sv.gitKey, from.extra)
 	if err != nil {
 		return nil, err
 	}
-	if err := accept(keys); err != nil {
+	if err := from.accept(keys); err != nil {
 		return nil, err
 	}
-	in := staged{path, data, t, sv.annex, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}, nil}
-	twin, mark := path, in.header.closed
-	if !isTwin {
+	in := staged{from.path, data, t, sv.annex, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}, nil}
+	twin, mark := from.path, in.header.closed
+	if !from.isTwin {
 		twin, mark = s.linkTwin(ctx, sum, data, info.Size, func() bool { return s.exclusive(keys[0]) })
 	}
 	if twin != "" {

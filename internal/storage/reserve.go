@@ -44,6 +44,8 @@ type Import struct {
 	Stored bool
 	// Copy says that it needs blocks of its own, since it can share neither its original's nor a stored file's.
 	Copy bool
+	// ReadBackLater says that nobody relies on the copy until it has been read from the disk, so the import need not read it again.
+	ReadBackLater bool
 }
 
 func (in Import) cost() evict.Room {
