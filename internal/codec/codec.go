@@ -39,6 +39,17 @@ const (
 	methodSparse
 	methodDense
 	methodXOR
+	methodQuick // a sparse delta whose streams are bare bytes
+)
+
+// Effort says how much time a coder may spend to save bytes.
+type Effort uint8
+
+const (
+	// Quick makes only deltas, at about the speed of memory. That costs less CPU than encrypting and sending what it saves.
+	Quick Effort = iota
+	// Thorough adds entropy coding, which leaves under half as much of a delta, and shrinks weights that have no base too.
+	Thorough
 )
 
 // Ref says where the base of a block is: in which file, and from what offset.
@@ -58,16 +69,20 @@ func checksum(p []byte) uint32 { return crc32.Checksum(p, castagnoli()) }
 type scratch struct {
 	huffman huff0.Scratch
 	planes  [MaxLength]byte
-	// A delta has two streams. The longest are those of a sparse one: a varint of three bytes for each word of two.
-	first, second [MaxLength / 2 * 3]byte
-	sample        [sampleLength]byte
+	// first has room for all the masks and differences of a sparse delta, which come to 9/7 of its length and a line.
+	first  [MaxLength / 2 * 3]byte
+	second [MaxLength]byte
+	sample [sampleLength]byte
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // Append codes src, which has at most MaxLength bytes, and appends the blocks to a frame.
 // Bytes that do not shrink grow by a few bytes of header.
-func Append(frame, src []byte) []byte {
+func Append(frame, src []byte, effort Effort) []byte {
+	if effort == Quick || len(src) == 0 {
+		return appendRaw(frame, src)
+	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	return s.appendAlone(frame, src, s.guessLayout(src))
@@ -75,11 +90,31 @@ func Append(frame, src []byte) []byte {
 
 // AppendDelta is like Append, but codes the differences from base where that is shorter. The base is as long as src,
 // and the decoder will find it at the given place.
-func AppendDelta(frame, src, base []byte, at Ref) []byte {
+func AppendDelta(frame, src, base []byte, at Ref, effort Effort) []byte {
+	if len(src) == 0 {
+		return frame
+	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
+	if effort == Quick {
+		delta := s.appendSparse(appendBase(frame, methodQuick, base, at), src, base, s.first[:], Quick)
+		if len(delta)-len(frame) < len(src) {
+			return delta
+		}
+		return appendRaw(frame, src)
+	}
+	var delta []byte
+	isSparse := changedShare(src, base) <= maxSparseShare
+	if isSparse {
+		delta = s.appendSparse(appendBase(frame, methodSparse, base, at), src, base, s.first[:], Thorough)
+		if float64(len(delta)-len(frame)) < shortDelta*float64(len(src)) {
+			return delta
+		}
+	}
 	l := s.guessLayout(src)
-	delta := s.appendDelta(frame, src, base, at, l)
+	if !isSparse {
+		delta = s.appendDenseDelta(frame, src, base, at, l)
+	}
 	if float64(len(delta)-len(frame)) < l.ratio*float64(len(src)) {
 		return delta
 	}
@@ -113,9 +148,11 @@ func appendRaw(frame, src []byte) []byte {
 }
 
 // Decode fills dst from a frame. A frame of any other length is malformed. The error is ErrMalformed or a *BaseError.
-func Decode(dst, frame []byte, readBase ReadBase) error {
+// The effort is Quick if any block is a quick delta.
+func Decode(dst, frame []byte, readBase ReadBase) (Effort, error) {
+	effort := Thorough
 	if len(dst) > MaxLength {
-		return ErrMalformed
+		return effort, ErrMalformed
 	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
@@ -125,7 +162,7 @@ func Decode(dst, frame []byte, readBase ReadBase) error {
 		out := dst[:in.number(len(dst))]
 		dst = dst[len(out):]
 		switch {
-		case len(out) == 0 || m > methodXOR:
+		case len(out) == 0 || m > methodQuick:
 			in.fail()
 		case m == methodRaw:
 			copy(out, in.bytes(len(out)))
@@ -133,14 +170,17 @@ func Decode(dst, frame []byte, readBase ReadBase) error {
 			s.readPlanes(out, in)
 		default:
 			if err := s.readDelta(out, in, m, readBase); err != nil {
-				return err
+				return effort, err
+			}
+			if m == methodQuick {
+				effort = Quick
 			}
 		}
 	}
 	if in.failed || len(dst) > 0 {
-		return ErrMalformed
+		return effort, ErrMalformed
 	}
-	return nil
+	return effort, nil
 }
 
 // input is the unread part of a frame. After a failure every read returns nothing, so callers check only at the end.

@@ -5,27 +5,28 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"math"
-	"math/bits"
 )
 
 const (
-	// maxSparseShare is the share of changed words up to which listing them is shorter than coding every word.
-	maxSparseShare = 0.4
+	// maxSparseShare is the share of changed bytes up to which listing them is shorter than coding every value.
+	maxSparseShare = 0.2
+	// shortDelta is the ratio of coded to raw bytes below which a delta is not compared with coding that has no base.
+	shortDelta = 0.25
 	// escape stands, in a dense delta, for a word that changed too much for one byte.
 	escape = 255
 )
 
-// appendDelta codes src against a base of the same length.
-func (s *scratch) appendDelta(frame, src, base []byte, at Ref, l layout) []byte {
-	m := methodXOR
-	width := l.width
-	if changedShare(src, base) <= maxSparseShare {
-		m = methodSparse
-		width = 2
-	} else if l.width == 2 {
-		m = methodDense
-	}
-	from, to := l.values(len(src), width)
+// appendBase appends the start of a delta's block.
+func appendBase(frame []byte, m method, base []byte, at Ref) []byte {
+	frame = appendHeader(frame, m, len(base))
+	frame = binary.AppendUvarint(frame, at.File)
+	frame = binary.AppendUvarint(frame, uint64(at.Offset))
+	return binary.AppendUvarint(frame, uint64(checksum(base)))
+}
+
+// appendDenseDelta codes every value of src against a base of the same length.
+func (s *scratch) appendDenseDelta(frame, src, base []byte, at Ref, l layout) []byte {
+	from, to := l.values(len(src), l.width)
 	if from == to {
 		return appendRaw(frame, src)
 	}
@@ -33,19 +34,13 @@ func (s *scratch) appendDelta(frame, src, base []byte, at Ref, l layout) []byte 
 	base = base[from:to]
 
 	frame = appendRaw(frame, src[:from])
-	frame = appendHeader(frame, m, len(values))
-	frame = binary.AppendUvarint(frame, at.File)
-	frame = binary.AppendUvarint(frame, uint64(at.Offset)+uint64(from))
-	frame = binary.AppendUvarint(frame, uint64(checksum(base)))
-	switch m {
-	case methodSparse:
-		frame = s.appendSparse(frame, values, base)
-	case methodDense:
-		frame = s.appendDense(frame, values, base)
-	default:
+	at.Offset += int64(from)
+	if l.width == 2 {
+		frame = s.appendDense(appendBase(frame, methodDense, base, at), values, base)
+	} else {
 		flipped := s.first[:len(values)]
 		subtle.XORBytes(flipped, values, base)
-		frame = s.appendPlanes(frame, flipped, width)
+		frame = s.appendPlanes(appendBase(frame, methodXOR, base, at), flipped, l.width)
 	}
 	return appendRaw(frame, src[to:])
 }
@@ -55,7 +50,7 @@ func (s *scratch) readDelta(out []byte, in *input, m method, readBase ReadBase) 
 	file := in.uvarint()
 	offset := in.uvarint()
 	sum := in.uvarint()
-	if in.failed || offset > math.MaxInt64-MaxLength || (m != methodXOR && len(out)%2 != 0) {
+	if in.failed || offset > math.MaxInt64-MaxLength || (m == methodDense && len(out)%2 != 0) {
 		return ErrMalformed
 	}
 	if !readBase(out, Ref{File: file, Offset: int64(offset)}) || uint64(checksum(out)) != sum {
@@ -63,7 +58,9 @@ func (s *scratch) readDelta(out []byte, in *input, m method, readBase ReadBase) 
 	}
 	switch m {
 	case methodSparse:
-		s.readSparse(out, in)
+		s.readSparse(out, in, s.first[:], Thorough)
+	case methodQuick:
+		s.readSparse(out, in, s.first[:], Quick)
 	case methodDense:
 		s.readDense(out, in)
 	default:
@@ -88,53 +85,6 @@ func difference(value, base uint16) uint16 {
 // applyDifference undoes difference.
 func applyDifference(base, diff uint16) uint16 {
 	return ordered(ordered(base) + (diff>>1 ^ -(diff & 1)))
-}
-
-// appendSparse lists the words that changed, as two streams of varints: how many unchanged words precede each,
-// and its difference.
-func (s *scratch) appendSparse(frame, values, base []byte) []byte {
-	gaps := s.first[:0]
-	diffs := s.second[:0]
-	count := len(values) / 2
-	next := 0 // the word after the last changed one
-	for i := 0; i < count; {
-		if i+4 <= count {
-			flipped := binary.LittleEndian.Uint64(values[2*i:]) ^ binary.LittleEndian.Uint64(base[2*i:])
-			if flipped == 0 {
-				i += 4
-				continue
-			}
-			i += bits.TrailingZeros64(flipped) / 16
-		}
-		if diff := difference(word(values, i), word(base, i)); diff != 0 {
-			gaps = binary.AppendUvarint(gaps, uint64(i-next))
-			diffs = binary.AppendUvarint(diffs, uint64(diff))
-			next = i + 1
-		}
-		i++
-	}
-	frame = s.appendStream(binary.AppendUvarint(frame, uint64(len(gaps))), gaps)
-	return s.appendStream(binary.AppendUvarint(frame, uint64(len(diffs))), diffs)
-}
-
-func (s *scratch) readSparse(out []byte, in *input) {
-	count := len(out) / 2
-	gaps := input{rest: s.first[:in.number(3*count)]}
-	s.readStream(gaps.rest, in)
-	diffs := input{rest: s.second[:in.number(3*count)]}
-	s.readStream(diffs.rest, in)
-	for i := 0; len(gaps.rest) > 0 && !in.failed; i++ {
-		i += gaps.number(count)
-		diff := diffs.number(math.MaxUint16)
-		if gaps.failed || diffs.failed || i >= count {
-			in.fail()
-			return
-		}
-		putWord(out, i, applyDifference(word(out, i), uint16(diff)))
-	}
-	if len(diffs.rest) > 0 {
-		in.fail()
-	}
 }
 
 // appendDense codes one byte of difference for every word. The words that need more follow whole, as planes.

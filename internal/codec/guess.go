@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"sync"
@@ -118,29 +119,40 @@ func entropy(sample []byte) float64 {
 	return total + float64(symbols-1)/(2*math.Ln2)
 }
 
-// changedShare estimates the share of 16-bit words in which src differs from base.
+// changedShare estimates the share of bytes in which src differs from base.
 func changedShare(src, base []byte) float64 {
 	var changed, total int
 	sampleOf(len(src), func(start int) {
-		for i := start / 2; i < (start+sliceLength)/2; i++ {
-			if word(src, i) != word(base, i) {
-				changed++
-			}
-		}
-		total += sliceLength / 2
+		var mask [sliceLength / 8]byte
+		compare(mask[:], src[start:][:sliceLength], base[start:])
+		changed += countMarks(mask[:])
+		total += sliceLength
 	})
 	return float64(changed) / float64(max(total, 1))
 }
 
-// Distance says how much src differs from a base of the same length. Of several bases, the one at the least distance
-// gives about the shortest delta. Related is false if the base is no closer than unrelated values of its kind would be.
-func Distance(src, base []byte) (distance int, related bool) {
+// Distance says how much src differs from a base of the same length, in bits a byte. It reads about 4 KiB, from all over
+// them. Of several bases, the one at the least distance gives about the shortest delta. Related is false if the base is no
+// closer than unrelated values of its kind would be.
+func Distance(src, base []byte) (distance float64, related bool) {
 	// Shifted by whole values, the base stands in for unrelated content with the same statistics.
-	const shift = 4
-	unrelated := 0
-	for i := shift; i < len(src); i++ {
-		distance += bits.Len8(src[i] ^ base[i])
-		unrelated += bits.Len8(src[i] ^ base[i-shift])
+	const shift, length = 4, 2 * sliceLength
+	var near, unrelated, total int
+	for start, stride := 0, max(len(src)/sampleSlices, length); start < len(src); start += stride {
+		for i := start + shift; i+8 <= min(start+length, len(src)); i += 8 {
+			eight := binary.LittleEndian.Uint64(src[i:])
+			near += bitLengths(eight ^ binary.LittleEndian.Uint64(base[i:]))
+			unrelated += bitLengths(eight ^ binary.LittleEndian.Uint64(base[i-shift:]))
+			total += 8
+		}
 	}
-	return distance, 10*distance <= 9*unrelated
+	return float64(near) / float64(max(total, 1)), 10*near <= 9*unrelated
+}
+
+// bitLengths returns the sum of bits.Len8 over eight bytes.
+func bitLengths(eight uint64) int {
+	eight |= eight >> 1 & 0x7f7f_7f7f_7f7f_7f7f
+	eight |= eight >> 2 & 0x3f3f_3f3f_3f3f_3f3f
+	eight |= eight >> 4 & 0x0f0f_0f0f_0f0f_0f0f
+	return bits.OnesCount64(eight)
 }

@@ -31,11 +31,14 @@ func (in *inbox) Received(link wire.Link, m wire.Message) {
 		in.ranges.Received(link, m)
 		return
 	}
-	if terms, ok := m.(*wire.Coding); ok {
-		in.queue.Post(func() { in.transfer.HearCoding(link, terms) })
-		return
+	switch m := m.(type) {
+	case *wire.Coding:
+		in.queue.Post(func() { in.transfer.HearCoding(link, m) })
+	case *wire.Reception:
+		in.queue.Post(func() { in.transfer.HearReception(link, *m) })
+	default:
+		in.queue.Post(func() { in.core.Receive(link, m) })
 	}
-	in.queue.Post(func() { in.core.Receive(link, m) })
 }
 
 func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }

@@ -93,7 +93,6 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 		p.published = target.ID
 	}
 	defer n.windows.leave(p)
-	n.transfer.ReviewBases()
 	err = p.run(allowed, entries)
 	n.origin.Files.NotePull(listing, err)
 	if err != nil && ctx.Err() == nil && allowed.Err() != nil {

@@ -21,7 +21,7 @@ func (*mill) Received(link wire.Link, m wire.Message) {
 func (m *mill) Sink(wire.Link, *wire.Piece) Sink { return m }
 func (m *mill) Commit()                          { m.arrived.Done() }
 func (*mill) Write(chunk.Buffer)                 {}
-func (*mill) Decode(_, _ []byte)                 {}
+func (*mill) Decode(_, _ []byte, _ int64)        {}
 func (*mill) Abort()                             {}
 func (*mill) Drain()                             {}
 func (*mill) Closed(wire.Link, wire.Cause)       {}

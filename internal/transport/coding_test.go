@@ -3,21 +3,23 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/codec"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // firstByte codes a chunk of [counting] as its first byte, from which the rest follows.
-func firstByte(frame, chunk []byte, _ int64) []byte { return append(frame, chunk[0]) }
+func firstByte(frame, chunk []byte, _ int64, _ codec.Effort) []byte { return append(frame, chunk[0]) }
 
 func TestCodedAndRawFramesMakeOnePiece(t *testing.T) {
 	asker, holder, near, far := request(t, 3)
 	calls, offered := 0, 0
 	Upload(far, &wire.Piece{ID: 1, Key: key, Index: 3}, counting, Coder{
 		Ceiling: 1,
-		Append: func(frame, chunk []byte, offset int64) []byte {
+		Append: func(frame, chunk []byte, offset int64, effort codec.Effort) []byte {
 			offered += len(chunk)
 			switch calls++; calls {
 			case 2: // It does not shrink.
@@ -25,7 +27,7 @@ func TestCodedAndRawFramesMakeOnePiece(t *testing.T) {
 			case 3: // It grows past any buffer.
 				return append(append(frame, chunk...), chunk...)
 			default:
-				return firstByte(frame, chunk, offset)
+				return firstByte(frame, chunk, offset, effort)
 			}
 		},
 	})
@@ -54,9 +56,9 @@ func TestACodedFrameCannotStandForMoreThanIsDue(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			asker, _, _, far := request(t, c.piece)
 			Upload(far, &wire.Piece{ID: 1, Key: key, Index: c.piece}, counting, Coder{
-				Append: func(frame, chunk []byte, offset int64) []byte {
+				Append: func(frame, chunk []byte, offset int64, effort codec.Effort) []byte {
 					binary.BigEndian.PutUint32(frame[len(frame)-wire.CodedPrefix:], c.length)
-					return firstByte(frame, chunk, offset)
+					return firstByte(frame, chunk, offset, effort)
 				},
 			})
 			expect[aborted](asker)
@@ -65,38 +67,107 @@ func TestACodedFrameCannotStandForMoreThanIsDue(t *testing.T) {
 	}
 }
 
-func TestFramesAreCodedUnlessTheLinkIsFasterThanTheCoder(t *testing.T) {
+func TestARecalledFrameIsNotRead(t *testing.T) {
+	asker, _, _, far := request(t, 3)
+	var read, recalled atomic.Int64
+	counted := filler(func(p []byte, offset int64) bool {
+		read.Add(int64(len(p)))
+		return counting(p, offset)
+	})
+	calls := 0
+	Upload(far, &wire.Piece{ID: 1, Key: key, Index: 3}, counted, Coder{
+		Ceiling: 1,
+		Append:  firstByte,
+		Recall: func(frame []byte, offset int64, length int, effort codec.Effort) []byte {
+			if calls++; calls%2 == 0 {
+				return frame
+			}
+			first := make([]byte, 1)
+			counting(first, offset)
+			recalled.Add(int64(length))
+			return firstByte(frame, first, offset, effort)
+		},
+	})
+	want := make([]byte, key.Layout().Length(3))
+	counting(want, key.Layout().Offset(3))
+	if got, _ := expect[committed](asker); !bytes.Equal(got, want) {
+		t.Error("the bytes are wrong")
+	}
+	if recalled.Load() == 0 || read.Load()+recalled.Load() != int64(len(want)) {
+		t.Errorf("of %d bytes, %d were read and %d recalled", len(want), read.Load(), recalled.Load())
+	}
+}
+
+func took(bytes int, rate float64) time.Duration { return time.Duration(float64(bytes) / rate * 1e9) }
+
+func TestTheEffortSuitsTheSlowestPartOfThePath(t *testing.T) {
 	const frames, length = 2000, wire.MaxData
-	took := func(bytes int, rate float64) time.Duration { return time.Duration(float64(bytes) / rate * 1e9) }
+	const raw, quick, thorough = "raw", "quick", "thorough"
+	const delta, plain = 0.03, 0.67
 	for name, c := range map[string]struct {
-		coder, link float64
-		ceiling     int64
-		pause       time.Duration
-		coded       bool
+		// coder and link are rates as the sender sees them, and ratio is what coding leaves.
+		coder, link, ratio float64
+		ceiling            int64
+		reception          wire.Reception
+		pause              time.Duration
+		want               string
 	}{
-		"a thin link":                 {coder: 1e9, link: 10e6, coded: true},
-		"a fast link":                 {coder: 1e9, link: 3e9},
-		"a fast link under a ceiling": {coder: 1e9, link: 3e9, ceiling: 100e6, coded: true},
-		"a receiver short of CPU":     {coder: 700e6, link: 250e6},
-		"a base on a slow disk":       {coder: 50e6, link: 200e6},
-		"a process that was paused":   {coder: 1e9, link: 100e6, pause: time.Minute, coded: true},
+		"a thin link":                        {coder: 1e9, link: 10e6, ratio: plain, want: thorough},
+		"a fast link":                        {coder: 5e9, link: 3e9, ratio: delta, want: quick},
+		"a fast link, on a busy machine":     {coder: 500e6, link: 3e9, ratio: delta, want: quick},
+		"a fast link, and little to save":    {coder: 300e6, link: 3e9, ratio: plain, want: raw},
+		"a fast link under a ceiling":        {coder: 1e9, link: 3e9, ratio: plain, ceiling: 100e6, want: thorough},
+		"a full port that no write shows":    {coder: 100e6, link: 3e9, ratio: delta, reception: wire.Reception{Full: 7e6}, want: thorough},
+		"a full port that is fast":           {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Full: 3e9}, want: quick},
+		"a receiver short of CPU":            {coder: 5e9, link: 250e6, ratio: plain, want: quick},
+		"a base on a slow disk":              {coder: 50e6, link: 200e6, ratio: delta, want: raw},
+		"a slow disk at the receiver":        {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Decoding: 10 * wire.DecodingUnit}, want: raw},
+		"a slow disk, and a far slower port": {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Decoding: 10 * wire.DecodingUnit, Full: 7e6}, want: thorough},
+		"a process that was paused":          {coder: 1e9, link: 100e6, ratio: plain, pause: time.Minute, want: thorough},
 	} {
 		var costs costs
-		coded := 0
+		counts, now := map[string]int{}, time.Unix(1e9, 0)
 		for i := range frames {
-			bytes := length
-			if costs.worthCoding(c.ceiling) {
-				coded++
-				bytes = length * 2 / 3
-				costs.coded(length, bytes, took(length, c.coder))
+			bytes, began := length, now
+			effort, code := costs.choose(Coder{Ceiling: c.ceiling, Reception: c.reception}, now)
+			if code {
+				counts[map[codec.Effort]string{codec.Quick: quick, codec.Thorough: thorough}[effort]]++
+				if now = now.Add(took(length, c.coder)); i == frames/2 {
+					now = now.Add(c.pause)
+				}
+				bytes = int(length * c.ratio)
+				costs.coded(length, bytes, began, now)
+			} else {
+				counts[raw]++
 			}
-			if i == frames/2 && c.pause > 0 {
-				costs.coded(length, bytes, c.pause)
-			}
-			costs.wrote(bytes, took(bytes, c.link))
+			costs.wrote(bytes, length, took(bytes, c.link))
+			now = now.Add(took(bytes, c.link))
 		}
-		if (c.coded && coded < frames) || (!c.coded && coded > frames/20) {
-			t.Errorf("%s: %d of %d frames were coded", name, coded, frames)
+		// The first frame is quick, since nothing is known yet.
+		if (c.want != raw && counts[c.want] < frames-1) || counts[c.want] < frames-frames/20 {
+			t.Errorf("%s: got %v, want %s", name, counts, c.want)
 		}
 	}
+}
+
+func TestAPortIsFullOnlyWhileFramesAreSlowToArrive(t *testing.T) {
+	var g receptionGauge
+	now := time.Unix(1e9, 0)
+	// receive takes a second's frames, which come at one rate and each cross the network at another.
+	receive := func(what string, rate, network float64, want float64) {
+		const length = 16 << 10
+		for end := now.Add(time.Second); now.Before(end); now = now.Add(took(length, rate)) {
+			g.received(length, now.Add(-took(length, network)), now)
+		}
+		if full := float64(g.read(now).Full); full < 0.9*want || full > 1.1*want {
+			t.Errorf("%s: full at %.0f, want %.0f", what, full, want)
+		}
+	}
+	receive("a slow origin", 7e6, 3e9, 0)
+	receive("a full port", 7e6, 7e6, 7e6)
+	now = now.Add(10 * time.Second)
+	receive("deltas, which leave it idle", 1e6, 7e6, 7e6)
+	receive("the port has recovered", 500e6, 3e9, 500e6)
+	now = now.Add(fullFor)
+	receive("much later", 1e6, 3e9, 0)
 }

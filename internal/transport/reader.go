@@ -122,7 +122,7 @@ func (r *reader) readData(length int) error {
 	if !r.piece.expects(length) {
 		return fmt.Errorf("%w: data that no piece announced", wire.ErrGarbled)
 	}
-	if err := r.fill(r.piece.room(length)); err != nil {
+	if err := r.fillTimed(r.piece.room(length)); err != nil {
 		return err
 	}
 	r.advance(length)

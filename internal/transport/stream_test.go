@@ -29,7 +29,7 @@ func (t *tap) Write(p []byte) (int, error) {
 func sealed(t *testing.T, m wire.Message) []byte {
 	var socket tap
 	w := writer{link: &link{transport: new(Transport)}, stream: local(&socket)}
-	if err := w.writeData([]wire.Message{m, &wire.Piece{ID: 1, Key: tiny}}, part{upload: new(upload)}, []byte("secret")); err != nil {
+	if err := w.writeData([]wire.Message{m, &wire.Piece{ID: 1, Key: tiny}}, part{upload: new(upload)}, wire.DataFrame, []byte("secret")); err != nil {
 		t.Fatal(err)
 	}
 	return socket.sent

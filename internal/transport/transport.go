@@ -46,8 +46,8 @@ type Handler interface {
 type Sink interface {
 	// Write takes the next bytes, which are a whole chunk unless the link is slow.
 	Write(data chunk.Buffer)
-	// Decode fills room from the blocks of a coded frame. A later Write brings those bytes.
-	Decode(room, blocks []byte)
+	// Decode fills room from the blocks of a coded frame, which starts at an offset in the piece. A later Write brings those bytes.
+	Decode(room, blocks []byte, offset int64)
 	// Commit follows the last bytes; Abort comes instead if the piece is cut short.
 	Commit()
 	Abort()
@@ -88,6 +88,8 @@ type Transport struct {
 	sentData, sentControl atomic.Int64
 	// siteWriters counts the links inside the site that have something to send.
 	siteWriters atomic.Int64
+	// siteReception measures what comes from inside the site, and remoteReception the rest.
+	siteReception, remoteReception receptionGauge
 }
 
 // Listen binds the node's address.

@@ -58,7 +58,7 @@ func (s *recordingSink) Write(data chunk.Buffer) { s.data = append(s.data, data.
 func (s *recordingSink) Commit()                 { s.record(event{s.link, s.data}) }
 
 // Decode undoes [firstByte].
-func (s *recordingSink) Decode(room, blocks []byte) { counting(room, int64(blocks[0])) }
+func (s *recordingSink) Decode(room, blocks []byte, _ int64) { counting(room, int64(blocks[0])) }
 
 func (s *recordingSink) Abort() { s.record(event{s.link, aborted{}}) }
 

@@ -63,8 +63,10 @@ func (w *writer) write(messages []wire.Message, p part) error {
 		if p.first {
 			messages = append(messages, w.announce(p.upload))
 		}
-		if data, err := w.next(p); err == nil {
-			return w.writeData(messages, p, data)
+		buffer := buffers.Get().(*[bufferLength]byte)
+		defer buffers.Put(buffer)
+		if kind, body, err := w.frame(buffer, p); err == nil {
+			return w.writeData(messages, p, kind, body)
 		}
 		messages = append(messages, w.abandon(p.upload))
 	}
@@ -104,16 +106,9 @@ func (w *writer) discard() {
 }
 
 // writeData sends the messages, and then a part's data, coded or raw.
-func (w *writer) writeData(messages []wire.Message, p part, data []byte) error {
-	s, kind := w.stream, byte(wire.DataFrame)
+func (w *writer) writeData(messages []wire.Message, p part, kind byte, data []byte) error {
+	s := w.stream
 	w.transport.sentData.Add(p.length)
-	if p.coder.Append != nil {
-		buffer := buffers.Get().(*[bufferLength]byte)
-		defer buffers.Put(buffer)
-		if coded := s.code(buffer, p.coder, data, p.offset); coded != nil {
-			kind, data = wire.CodedFrame, coded
-		}
-	}
 	buffer := buffers.Get().(*[bufferLength]byte)
 	defer buffers.Put(buffer)
 	out, err := w.encode(buffer[:0], messages)
@@ -124,7 +119,7 @@ func (w *writer) writeData(messages []wire.Message, p part, data []byte) error {
 	err = w.writeThrottled(s.appendFrame(out, kind, data))
 	took := p.waited + time.Since(began)
 	s.frames.wrote(s.socket, p.length, took)
-	s.costs.wrote(len(data), w.ownShare(took))
+	s.costs.wrote(len(data), p.length, w.ownShare(took))
 	return err
 }
 

@@ -61,7 +61,7 @@ var frames = [...]Message{
 
 	95: Help{}, 96: Locate{}, 97: Source{},
 
-	101: Coding{}, // 100 is CodedFrame.
+	101: Coding{}, 102: Reception{}, // 100 is CodedFrame.
 
 	128: MachineQuery{}, 129: MachineList{}, 130: Command{}, 131: CommandResult{}, 132: Holdups{},
 

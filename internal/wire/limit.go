@@ -45,7 +45,7 @@ func limitOf(m any) int {
 		return SmallMessage
 	case UsesHub, LookupProgress, Correction, InventoryRequest:
 		return SmallMessage
-	case Help, Locate, Source, Coding:
+	case Help, Locate, Source, Coding, Reception:
 		return SmallMessage
 	case MachineQuery, Command, Holdups:
 		return SmallMessage

@@ -3,8 +3,7 @@ package swarm
 import "github.com/kettle-swarm/kettle/internal/wire"
 
 // Pieces may be sent compressed, or as deltas against a base: a file that both ends store. The host does the coding,
-// and the swarm knows only when to allow it and what it saved. It is always allowed between sites. Inside a site it is
-// allowed for files of which the node may have an earlier version.
+// and the swarm knows only what it saved.
 
 // Saving is what coding did for some pieces.
 type Saving struct {
@@ -18,17 +17,6 @@ type Saving struct {
 func (s *Saving) Add(other Saving) {
 	s.Bytes += other.Bytes
 	s.Delta = s.Delta || other.Delta
-}
-
-// allowCoding tells a neighbour, where that is allowed, that it may answer the next request with a coded piece. It is
-// not used for imports, which always allow it.
-func (s *Swarm) allowCoding(n *neighbour, f *file) {
-	// Once a neighbour may send coded pieces, it must be told again for every file. What it was told for one file may
-	// name bases that must not be used for another.
-	n.codes = n.codes || n.remote || f.hasBase
-	if n.codes {
-		s.Host.AcceptCoded(n.link, f.key)
-	}
 }
 
 // Saved says how many bytes coding saved on the piece that answers a request. Call it before Arrived.

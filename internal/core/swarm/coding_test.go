@@ -9,15 +9,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
-func TestInsideASiteOnlyANodeThatMayHaveABaseAsksForCodedPieces(t *testing.T) {
-	for _, hasBase := range []bool{false, true} {
-		r := newRig(64, 0, 1)
-		r.Want(r.key, wire.Want{Release: 1, HasBase: hasBase})
-		r.meet(1, r.run(0, 64))
-		r.Flush()
-		if (r.accepted > 0) != hasBase {
-			t.Errorf("with a base (%v), it accepted coded pieces %d times", hasBase, r.accepted)
-		}
+func TestCodedPiecesAreAcceptedEvenIfNoStoredFileLooksLikeABase(t *testing.T) {
+	r := newRig(64, 0, 1)
+	r.Want(r.key, wire.Want{Release: 1})
+	r.meet(1, r.run(0, 64))
+	if r.Flush(); r.accepted == 0 {
+		t.Error("the host was not asked to accept coded pieces")
 	}
 }
 

@@ -106,8 +106,6 @@ type file struct {
 	place   uint64    // in the order in which files were wanted
 	began   time.Time // when it was last wanted anew
 	news    bool      // a piece has been gained since the neighbours were told
-	// hasBase is set if the node may store an earlier version, so that neighbours could send it deltas.
-	hasBase bool
 	// requested is when a neighbour last asked for a piece, or the file was loaded.
 	requested time.Time
 	// unchained is set once the node may hold a piece that came without the state of the whole-file SHA-256 at its
@@ -191,7 +189,6 @@ func (s *Swarm) Load(key source.Key, state wire.State, held *bitset.BitSet) {
 func (s *Swarm) Want(key source.Key, want wire.Want) {
 	f := s.files[key]
 	before := f.wants()
-	f.hasBase = want.HasBase
 	f.release = s.releaseOf(want.Release)
 	if f.wants() != before {
 		s.setWaitsAside(f)

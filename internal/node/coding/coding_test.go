@@ -66,6 +66,10 @@ func keyOf(file []byte) source.Key {
 	return source.Key{Kind: source.SHA256, Digest: sha256.Sum256(file), Size: int64(len(file))}
 }
 
+func frameOf(key source.Key, offset int, chunk []byte) coding.Frame {
+	return coding.Frame{Key: key, Offset: int64(offset), Length: len(chunk)}
+}
+
 var first = weights.Checkpoint{Model: "a", Size: 8 << 20, Shards: 2}
 
 func after(c weights.Checkpoint, changes ...weights.Change) weights.Checkpoint {
@@ -95,7 +99,7 @@ type transfer struct {
 // ratio sends files, checks what arrives, and returns the share of their bytes that crossed.
 func (x transfer) ratio(t testing.TB, files [][]byte) float64 {
 	t.Helper()
-	encoder := x.from.NewEncoder(&wire.Coding{Owner: x.reader, Bases: x.to.Offer(x.reader)})
+	encoder := x.from.NewEncoder(&wire.Coding{Owner: x.reader, Bases: x.to.Offer(x.reader)}, true)
 	var raw, coded int
 	for _, file := range files {
 		var readable io.ReaderAt = bytes.NewReader(file)
@@ -105,7 +109,7 @@ func (x transfer) ratio(t testing.TB, files [][]byte) float64 {
 		key := keyOf(file)
 		for offset := 0; offset < len(file); offset += wire.MaxData {
 			chunk := file[offset:min(offset+wire.MaxData, len(file))]
-			frame := encoder.Append(nil, key, readable, chunk, int64(offset))
+			frame := encoder.Append(nil, frameOf(key, offset, chunk), readable, chunk, codec.Thorough)
 			raw += len(chunk)
 			if len(frame) == 0 {
 				coded += len(chunk)
@@ -243,12 +247,12 @@ func TestABaseThatFailsIsNotOfferedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stored := filesOf(first)[0]
 		successor := filesOf(after(first, weights.Step))[0]
-		rotten := slices.Clone(stored)
+		chunk, rotten := successor[:wire.MaxData], slices.Clone(stored)
 		rotten[100_000] ^= 1
 		for name, data := range map[string][]byte{"rotten": rotten, "evicted": nil} {
 			x := transfer{from: newMachine(t, stored), to: newMachine(t, stored)}
-			encoder := x.from.NewEncoder(&wire.Coding{Bases: x.to.Offer(access.Owner{})})
-			frame := encoder.Append(nil, keyOf(successor), bytes.NewReader(successor), successor[:wire.MaxData], 0)
+			encoder := x.from.NewEncoder(&wire.Coding{Bases: x.to.Offer(access.Owner{})}, true)
+			frame := encoder.Append(nil, frameOf(keyOf(successor), 0, chunk), bytes.NewReader(successor), chunk, codec.Thorough)
 			x.to.data[keyOf(stored)] = data
 			_, err := x.to.Decode(make([]byte, wire.MaxData), frame)
 			if _, ok := errors.AsType[*codec.BaseError](err); !ok {
@@ -265,24 +269,24 @@ func TestASenderThatHasEvictedTheBaseCodesWithoutIt(t *testing.T) {
 	stored := filesOf(first)[0]
 	successor := filesOf(after(first, weights.Step))[0]
 	from := newMachine(t, stored)
-	encoder := from.NewEncoder(&wire.Coding{Bases: from.Offer(access.Owner{})})
+	encoder := from.NewEncoder(&wire.Coding{Bases: from.Offer(access.Owner{})}, true)
 	chunk := successor[:wire.MaxData]
-	encoder.Append(nil, keyOf(successor), bytes.NewReader(successor), chunk, 0)
+	encoder.Append(nil, frameOf(keyOf(successor), 0, chunk), bytes.NewReader(successor), chunk, codec.Thorough)
 	clear(from.data)
-	frame := encoder.Append(nil, keyOf(successor), bytes.NewReader(successor), chunk, 0)
+	frame := encoder.Append(nil, frameOf(keyOf(successor), 0, chunk), bytes.NewReader(successor), chunk, codec.Thorough)
 	got := make([]byte, len(chunk))
-	if bases, err := newMachine(t).Decode(got, frame); err != nil || len(bases) > 0 || !bytes.Equal(got, chunk) {
-		t.Fatalf("delta: %v, error: %v", bases, err)
+	if delta, err := newMachine(t).Decode(got, frame); err != nil || len(delta.Bases) > 0 || !bytes.Equal(got, chunk) {
+		t.Fatalf("delta: %v, error: %v", delta.Bases, err)
 	}
 }
 
-func TestRandomBytesCostNoSearchForABase(t *testing.T) {
+func TestUnrelatedBytesCostLittleSearchForABase(t *testing.T) {
 	files := [][]byte{make([]byte, 4<<20), make([]byte, 4<<20)}
 	for i, file := range files {
 		rand.NewChaCha8([32]byte{byte(i)}).Read(file)
 	}
 	x := transfer{from: newMachine(t, files[0]), to: newMachine(t, files[0])}
-	if ratio := x.ratio(t, files[1:]); ratio != 1 || x.from.peeked > 0 {
+	if ratio := x.ratio(t, files[1:]); ratio != 1 || x.from.peeked > len(files[1])/50 {
 		t.Errorf("crossed at %.4f, after %d bytes of bases were read", ratio, x.from.peeked)
 	}
 }

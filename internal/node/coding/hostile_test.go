@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/codec"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -30,10 +31,13 @@ func TestManyLinksReadAHeaderOnce(t *testing.T) {
 	}
 	header[len(header)-1] = '}'
 	file := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
-	holder, key, disk := newMachine(t), keyOf(file), &counted{ReaderAt: bytes.NewReader(file)}
+	holder, key, disk := newMachine(t, make([]byte, 2<<20)), keyOf(file), &counted{ReaderAt: bytes.NewReader(file)}
 	var links sync.WaitGroup
 	for range 8 {
-		links.Go(func() { holder.NewEncoder(&wire.Coding{}).Append(nil, key, disk, file[:1024], 0) })
+		links.Go(func() {
+			encoder := holder.NewEncoder(&wire.Coding{Bases: holder.Offer([16]byte{})}, true)
+			encoder.Append(nil, frameOf(key, 0, file[:1024]), disk, file[:1024], codec.Thorough)
+		})
 	}
 	links.Wait()
 	if times := disk.read.Load() / int64(len(header)); times != 1 {

@@ -1,9 +1,10 @@
 // Package coding applies the codecs to the pieces that a node sends and receives, and finds the bases for deltas.
 //
 // Nobody says which checkpoint follows which. The receiver of pieces lists the large files that it stores
-// ([Library.Offer]). The sender looks among those that it stores too for tensors of the same name and type, compares
-// a sample of each with what it has to send, and takes the closest ([Encoder]). Each delta names its base, and the
-// receiver reads that from its own disk ([Library.Decode]).
+// ([Library.Offer]). The sender looks among those that it stores too for files of the same size, or else for tensors
+// of the same name and type. It compares a sample of each with what it has to send, and takes the closest ([Encoder]).
+// Each delta names its base, and the receiver reads that from its own disk ([Library.Decode]). Both ends keep the
+// delta for a while, to pass it on as it is ([Library.Keep]).
 //
 // No choice made here affects what is stored, since a piece is checked against its hash after decoding.
 package coding
@@ -16,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/jellydator/ttlcache/v3"
 
 	"github.com/kettle-swarm/kettle/internal/codec"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -36,10 +39,13 @@ type Library struct {
 	store   Store
 	access  *access.Ledger
 	headers *headers
+	deltas  deltaCache
+	// searches are those of the files that have been sent lately.
+	searches *ttlcache.Cache[source.Key, *searches]
 
 	mu      sync.Mutex // guards what follows, and is never held during I/O
 	listed  time.Time
-	current baseSet
+	current *baseSet
 }
 
 // baseSet is the bases at one moment. It is never changed.
@@ -60,7 +66,15 @@ type base struct {
 
 // NewLibrary returns the library of a store.
 func NewLibrary(store Store, ledger *access.Ledger) *Library {
-	return &Library{store: store, access: ledger, headers: newHeaders()}
+	return &Library{
+		store: store, access: ledger, headers: newHeaders(), current: &baseSet{},
+		searches: ttlcache.New(ttlcache.WithCapacity[source.Key, *searches](maxOpenFiles)),
+	}
+}
+
+func (l *Library) searchesOf(key source.Key) *searches {
+	item, _ := l.searches.GetOrSet(key, &searches{})
+	return item.Value()
 }
 
 func idOf(key source.Key) uint64 { return binary.BigEndian.Uint64(key.Digest[:]) }
@@ -73,8 +87,14 @@ func (b *base) ReadAt(p []byte, offset int64) (int, error) {
 	return len(p), nil
 }
 
+// isSibling reports whether a base has the size of another version of a file. Training does not change the size of a
+// shard, except for its header.
+func (b *base) isSibling(key source.Key) bool {
+	return b.key != key && max(b.key.Size-key.Size, key.Size-b.key.Size) <= headerGrowth
+}
+
 // bases returns the store's bases as of a moment ago.
-func (l *Library) bases() baseSet {
+func (l *Library) bases() *baseSet {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if time.Since(l.listed) < min(time.Duration(l.store.Len())*relistPerFile, maxRelistPause) {
@@ -85,7 +105,7 @@ func (l *Library) bases() baseSet {
 		return r.Key.Kind != source.SHA256
 	})
 	slices.SortFunc(records, func(a, b storage.Record) int { return cmp.Or(b.Used.Compare(a.Used), a.Key.Compare(b.Key)) })
-	next := baseSet{byID: map[uint64]*base{}}
+	next := &baseSet{byID: map[uint64]*base{}}
 	for _, r := range records[:min(len(records), wire.MaxBases)] {
 		if next.byID[idOf(r.Key)] != nil {
 			continue // Two digests can be made to start alike, and a name must mean one base.
@@ -128,24 +148,24 @@ func (l *Library) Offer(reader access.Owner) []uint64 {
 	return ids
 }
 
-// HasLikelyBase guesses from a file's size whether Offer lists an earlier version of it. Training does not change the
-// size of a shard, except for its header. It does no I/O.
+// MayHaveBase reports whether a file is large enough to be sent as deltas.
+func MayHaveBase(key source.Key) bool { return key.Size >= minFileSize }
+
+// HasLikelyBase guesses from a file's size whether Offer lists an earlier version of it. It does no I/O.
 func (l *Library) HasLikelyBase(key source.Key, reader access.Owner) bool {
-	return key.Size >= minFileSize && slices.ContainsFunc(l.bases().recent, func(b *base) bool {
-		difference := max(b.key.Size-key.Size, key.Size-b.key.Size)
-		return difference <= headerGrowth && b.key != key && l.usable(b, reader)
-	})
+	return MayHaveBase(key) && slices.ContainsFunc(l.bases().recent, func(b *base) bool { return b.isSibling(key) && l.usable(b, reader) })
 }
 
-// Decode fills chunk from a coded frame, and returns the bases that it took. Its errors are those of [codec.Decode].
+// Decode fills chunk from the blocks of a coded frame, and says what they took. Its errors are those of [codec.Decode].
 // A base that has been evicted, or differs from the sender's, is left out of the offers that follow.
-func (l *Library) Decode(chunk, frame []byte) (bases []uint64, err error) {
+func (l *Library) Decode(chunk, blocks []byte) (delta Delta, err error) {
 	l.mu.Lock()
 	offered := l.current.byID
 	l.mu.Unlock()
-	err = codec.Decode(chunk, frame, func(p []byte, at codec.Ref) bool {
-		if !slices.Contains(bases, at.File) {
-			bases = append(bases, at.File)
+	delta.Blocks = blocks
+	delta.Effort, err = codec.Decode(chunk, blocks, func(p []byte, at codec.Ref) bool {
+		if !slices.Contains(delta.Bases, at.File) {
+			delta.Bases = append(delta.Bases, at.File)
 		}
 		b := offered[at.File]
 		return b != nil && l.store.Peek(b.key, p, at.Offset) == nil
@@ -153,7 +173,7 @@ func (l *Library) Decode(chunk, frame []byte) (bases []uint64, err error) {
 	if wrong, ok := errors.AsType[*codec.BaseError](err); ok {
 		l.Distrust(wrong.File)
 	}
-	return bases, err
+	return delta, err
 }
 
 // Distrust leaves some bases out of the offers that follow. A base's name and checksums are short enough to be forged,

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/safetensors"
 )
@@ -18,9 +19,6 @@ type tensor struct {
 	start, end int64
 }
 
-// unnamed stands for all of a file whose tensors are not known. It matches other files of the same size.
-const unnamed = 0
-
 var nameSeed = maphash.MakeSeed()
 
 // readTensors returns a file's tensors in the order in which they lie, or none if it is of another format.
@@ -30,28 +28,42 @@ func readTensors(file io.ReaderAt, size int64) ([]tensor, error) {
 	if errors.Is(err, safetensors.ErrFormat) {
 		return nil, nil
 	}
+	shortest := int64(minProbeLength)
+	if int64(len(all)) > max(fewTensors, size/bytesPerTensor) {
+		shortest = bytesPerTensor
+	}
 	var tensors []tensor
 	for _, t := range all {
-		if t.End-t.Start >= minTensorSize && len(tensors) < maxTensors {
-			name := maphash.Comparable(nameSeed, [2]string{t.Name, t.Type}) | 1
-			tensors = append(tensors, tensor{name: name, start: t.Start, end: t.End})
+		if t.End-t.Start >= shortest {
+			tensors = append(tensors, tensor{name: maphash.Comparable(nameSeed, [2]string{t.Name, t.Type}), start: t.Start, end: t.End})
 		}
 	}
 	return tensors, err
 }
 
-// find returns the base's version of a tensor. It reads the header if it has not yet.
-func (b *base) find(h *headers, name uint64) (tensor, bool) {
-	if b.tensors.Load() == nil {
+// readHeader reports whether the base's header has been read. It reads it, unless the deadline has passed.
+func (b *base) readHeader(h *headers, deadline time.Time) bool {
+	if b.tensors.Load() == nil && time.Now().Before(deadline) {
 		// A header that cannot be read is not tried again. That only loses the file as a base.
 		tensors, _ := h.tensors(b.key, b)
 		tensors = slices.SortedFunc(slices.Values(tensors), func(a, b tensor) int { return cmp.Compare(a.name, b.name) })
 		b.tensors.Store(&tensors)
 	}
-	tensors := *b.tensors.Load()
-	i, found := slices.BinarySearchFunc(tensors, name, func(t tensor, name uint64) int { return cmp.Compare(t.name, name) })
-	if !found {
-		return tensor{}, false
+	return b.tensors.Load() != nil
+}
+
+// sameTensors matches a range that starts in the first of some tensors with the base's version of that tensor. The match
+// goes on through those that follow it in both files, so that thousands of small tensors make few blocks. The base's header
+// has been read.
+func (b *base) sameTensors(tensors []tensor, start, end int64) (match, bool) {
+	theirs, m := *b.tensors.Load(), match{base: b, start: start}
+	for n, t := range tensors {
+		i, found := slices.BinarySearchFunc(theirs, t.name, func(t tensor, name uint64) int { return cmp.Compare(t.name, name) })
+		if !found || t.start >= end || (n > 0 && theirs[i].start-t.start != m.shift) {
+			break
+		}
+		m.shift = theirs[i].start - t.start
+		m.end = min(end, t.end, theirs[i].end-m.shift)
 	}
-	return tensors[i], true
+	return m, m.end > m.start
 }

@@ -16,10 +16,12 @@ const (
 	headerGrowth = 64 << 10
 )
 
-// What is remembered of a file's header: a few bytes for each tensor that is worth a delta.
+// What is remembered of a file's header: 24 bytes for each tensor that is worth a delta.
 const (
-	minTensorSize = 4 << 10
-	maxTensors    = 8192
+	// Of a file with more than fewTensors, the memory is at most 0.6% of the size. If need be, the tensors shorter than
+	// bytesPerTensor are left out. They still get the base of the tensors around them.
+	fewTensors     = 32 << 10
+	bytesPerTensor = 4 << 10
 	// maxHeaders bounds the headers that all links share, and maxHeaderReads those that are being read at once.
 	maxHeaders     = 256
 	maxHeaderReads = 2
@@ -34,14 +36,35 @@ const (
 	probeLength = 4 << 10
 	// minProbeLength is the least that says anything.
 	minProbeLength = 256
-	// maxCandidates is how many versions of a tensor are compared, the most recently used first.
-	maxCandidates = 32
-	// regionLength is how much of a tensor one choice covers. Probing then costs under 1% of the reading.
+	// regionLength is how much a link sends with the bases that it has chosen, before it compares them again.
 	regionLength = 32 << 20
-	// maxChoices and maxOpenFiles bound what one link remembers.
-	maxChoices   = 1024
-	maxOpenFiles = 32
-	// headerTime is how long one frame may wait for the headers of bases to be read. The rest are read for
+	// maxSurprise is how many times further than its probe a base may be, before it is compared again at once.
+	maxSurprise = 4
+	// maxChosen is how many bases a link keeps to, for a file that was cut from several.
+	maxChosen = 8
+	// maxRunnersUp is how many related bases that have never won are compared again.
+	maxRunnersUp = 4
+	// Where no base is related, each is tried freeRetries times more, and then one for each bytesPerRetry that is sent.
+	// Probes then cost about 2% of sending a file that has no base.
+	freeRetries   = 3
+	bytesPerRetry = 512 << 10
+	// restPerBase is how many bytes a link sends after a search has failed, for each base that the next must look at.
+	restPerBase = 1 << 10
+	// maxOpenFiles bounds the files that a link remembers, and those whose searches a node does.
+	maxOpenFiles = 1024
+	// searchTime is how long one frame may wait for bases to be read for the first time. The rest are read for
 	// later frames, so that a link does not look stalled while a cold disk seeks to a thousand files.
-	headerTime = 50 * time.Millisecond
+	searchTime = 200 * time.Millisecond
+)
+
+// Which deltas are kept, to be passed on as they are.
+const (
+	// maxKeptBytes holds the deltas of 4 to 11 GB of weights, of which 2% have changed.
+	maxKeptBytes = 128 << 20
+	// leastKeptGain is how many times shorter than its bytes a delta must be.
+	leastKeptGain = 4
+	// deltaOverhead is about what the cache's own records of a delta take.
+	deltaOverhead = 320
+	// keepTime is how long the cache lasts after the last delta was added.
+	keepTime = 30 * time.Second
 )

@@ -233,7 +233,7 @@ func (k *sink) Write(data chunk.Buffer) {
 }
 
 // Decode does nothing, since no coding is offered on these links. The part then fails its check.
-func (*sink) Decode(_, _ []byte) {}
+func (*sink) Decode(_, _ []byte, _ int64) {}
 
 func (k *sink) Commit() { k.service.answer(k.link, k.id, reply{data: k.data}) }
 

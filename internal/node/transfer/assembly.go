@@ -117,6 +117,13 @@ func (a *assembly) commit() error {
 	return err
 }
 
+// writtenOnlyBy reports whether all of the piece's bytes came from one transfer.
+func (a *assembly) writtenOnlyBy(from *sink) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.first == from && !a.mixed
+}
+
 // end takes the assembly out of its set. The caller holds mu.
 func (a *assembly) end(why error) {
 	a.err = storage.ErrSuperseded

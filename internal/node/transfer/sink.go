@@ -42,8 +42,7 @@ type sink struct {
 	assembly *assembly
 	offset   int64 // of the next chunk, in the piece
 	err      error
-	saving   swarm.Saving
-	bases    []uint64 // that its frames were decoded with
+	decoding
 
 	began   time.Time
 	storing time.Duration
@@ -59,15 +58,10 @@ func (s *sink) Write(data chunk.Buffer) {
 }
 
 // Decode fails the piece if the blocks cannot be decoded. What has been written is kept, to be resumed.
-func (s *sink) Decode(room, blocks []byte) {
-	saving := swarm.Saving{Bytes: int64(len(room) - len(blocks) - wire.CodedPrefix)}
+func (s *sink) Decode(room, blocks []byte, offset int64) {
 	if s.err == nil {
-		var bases []uint64
-		bases, s.err = s.service.coded.library.Decode(room, blocks)
-		saving.Delta = len(bases) > 0
-		s.bases = append(s.bases, bases...)
+		s.err = s.decode(s.service.coded.library, s.piece, room, blocks, offset)
 	}
-	s.saving.Add(saving)
 }
 
 // Abort leaves what has arrived in the assembly, for the next transfer of the piece to resume.
@@ -77,6 +71,9 @@ func (s *sink) Commit() {
 	arriving := time.Since(s.began)
 	if s.err == nil {
 		s.err = s.assembly.commit()
+	}
+	if s.err == nil && s.assembly.writtenOnlyBy(s) {
+		s.keep(s.service.coded.library)
 	}
 	s.service.cfg.Inbox.Post(func() {
 		s.service.counters.gauge.arriving += arriving

@@ -117,8 +117,10 @@ func (t *Service) SetWANRate(rate int64) { t.coded.wanRate = rate }
 // HearCoding notes which compressed and delta-coded frames a peer accepts. It runs on the loop.
 func (t *Service) HearCoding(link wire.Link, terms *wire.Coding) { t.coded.hear(link, terms) }
 
+// HearReception notes what a peer says of its port and its decoding. It runs on the loop.
+func (t *Service) HearReception(link wire.Link, reception wire.Reception) {
+	t.coded.hearReception(link, reception)
+}
+
 // ForgetLink drops what is known of a link that has closed. It runs on the loop.
 func (t *Service) ForgetLink(link wire.Link) { t.coded.forget(link) }
-
-// ReviewBases has peers told afresh against which stored files they may send deltas. Call it when a pull begins.
-func (t *Service) ReviewBases() { t.loop.Post(t.coded.review) }

@@ -31,7 +31,7 @@ func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 	piece.Hash = claim.Hash
 	piece.Start = claim.Start
 	from := &sending{File: sl.file, openFiles: u.openFiles, slot: sl, piece: piece}
-	transport.Upload(to, &piece, from, u.coded.coder(to, piece.Key, sl.file))
+	transport.Upload(to, &piece, from, u.coded.coder(to, &piece, sl.file))
 }
 
 // sending is the transport.Source of one upload.

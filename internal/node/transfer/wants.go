@@ -22,7 +22,9 @@ type wants struct {
 	counters *counters
 	// bases says whether a file may come as a delta.
 	bases *coding.Library
-	byKey map[source.Key][]*Want
+	// lastLarge is when a file that may have a base was last wanted.
+	lastLarge time.Time
+	byKey     map[source.Key][]*Want
 	// heldBack are the files whose wants are kept from the core until there is room on the disk.
 	heldBack map[source.Key]*roomSearch
 	// reserved counts, for each file, the prefetch jobs that keep it from being evicted.
@@ -72,6 +74,9 @@ func (w *wants) add(x *Want) {
 func (w *wants) tell(key source.Key) {
 	if w.heldBack[key] == nil {
 		want := w.best(key).want()
+		if coding.MayHaveBase(key) {
+			w.lastLarge = time.Now()
+		}
 		want.HasBase = w.bases.HasLikelyBase(key, w.reader(key))
 		w.loop.core.Want(key, want)
 	}

@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A sender cannot see that a receiver's port is full: many senders share it, and what one is asked for fits in its
+// socket. The receiver can. A frame is written in one call, so the time from its header to its last byte is the
+// network's alone, however slow either end's processor is. See journal/when-to-code.md.
+
+const (
+	// receptionWindow is how long one sample lasts.
+	receptionWindow = 100 * time.Millisecond
+	// fullShare is the share of a sample that must be spent in the midst of frames, for the network to have been the limit.
+	fullShare = 0.75
+	// fullFor is how long that verdict lasts. Coding empties the port, and so would otherwise prevent a second look.
+	fullFor = time.Minute
+)
+
+// receptionGauge measures the frames that come from inside the site, or from all other sites. It is safe for concurrent use.
+type receptionGauge struct {
+	mu sync.Mutex // guards what follows
+	// The sample under way has the frames that ended from began to last.
+	began, last time.Time
+	bytes       int
+	waited      time.Duration
+	// rate is that of the last sample that the network limited, which ended at full, or of any faster one since.
+	rate float64
+	full time.Time
+
+	decoding cost
+}
+
+// received counts the body of a frame, which took from began until now to arrive.
+func (g *receptionGauge) received(bytes int, began, now time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if began.Sub(g.last) > receptionWindow {
+		g.began, g.bytes, g.waited = began, 0, 0
+	}
+	g.last, g.bytes, g.waited = now, g.bytes+bytes, g.waited+now.Sub(began)
+	elapsed := now.Sub(g.began)
+	if elapsed < receptionWindow {
+		return
+	}
+	if rate := float64(g.bytes) / elapsed.Seconds(); g.waited.Seconds() >= fullShare*elapsed.Seconds() {
+		g.rate, g.full = rate, now
+	} else {
+		g.rate = max(g.rate, rate)
+	}
+	g.began, g.bytes, g.waited = now, 0, 0
+}
+
+// decoded counts a frame that took from began until now to decode to so many bytes.
+func (g *receptionGauge) decoded(bytes int, began, now time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.decoding.observe(bytes, began, now)
+}
+
+func (g *receptionGauge) read(now time.Time) wire.Reception {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	reception := wire.Reception{Decoding: int64(g.decoding.perByte(now) * wire.DecodingUnit)}
+	if now.Sub(g.full) < fullFor {
+		reception.Full = int64(g.rate)
+	}
+	return reception
+}
+
+// Reception returns what the peer of one of this transport's links should know, to choose how to code.
+func Reception(from wire.Link) wire.Reception {
+	if l, ok := from.(*link); ok {
+		return l.reception().read(time.Now())
+	}
+	return wire.Reception{}
+}
+
+func (l *link) reception() *receptionGauge {
+	if l.inSite() {
+		return &l.transport.siteReception
+	}
+	return &l.transport.remoteReception
+}
+
+// fillTimed is fill for the body of a data frame or a coded one.
+func (r *reader) fillTimed(body []byte) error {
+	began := time.Now()
+	err := r.fill(body)
+	if err == nil {
+		r.link.reception().received(len(body), began, time.Now())
+	}
+	return err
+}
