@@ -119,6 +119,9 @@ type TableFollow struct {
 	// Awaited comes with Standing.Inherited. It has the machines on which the earlier release may have confirmed a change. One whose ID
 	// is not known has only its address.
 	Awaited []Voter `cbor:"6,keyasint,omitempty"`
+	// Peak comes with Awaited. It is the most lasting machines that the old site had at once, 1 if Awaited is known to be complete, and
+	// zero if the disk does not say.
+	Peak int `cbor:"7,keyasint,omitzero"`
 }
 
 // Ballot is what a leader asks of a voter, or of a machine that it wants as one.

@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -78,4 +79,38 @@ func TestOneMachineThatWasMissedInAnUpgradeMakesNoOtherReady(t *testing.T) {
 		code, why := get(c, n.URL+"/readyz")
 		return code == http.StatusServiceUnavailable && strings.Contains(why, "majority") && len(statusOf(c, n).OtherProtocols) == 1
 	})
+}
+
+// Two machines leave, so the third lists only itself. It cannot tell whether the two have published since it was stopped.
+func TestAMachineThatWasLeftAloneDeniesNoTagAfterItsUpgrade(t *testing.T) {
+	t.Parallel()
+	const waited = 5
+	for _, commit := range []string{cluster.Format2, cluster.Format3} {
+		t.Run(commit, func(t *testing.T) {
+			c := cluster.New(t, 0)
+			for range 3 {
+				c.Me().Running(commit).Serve("--namespace", "team", "--restart-grace", "1s")
+			}
+			c.Settle()
+			alone, left := c.Nodes[0], c.Nodes[1:]
+			mustPublish(c, alone, "old")
+			for _, n := range left {
+				n.Stop()
+			}
+			c.Await("its roster has no other voter", func() bool {
+				roster := alone.Run(0, "cat", filepath.Join(alone.Data, "roster")).Stdout
+				return !strings.Contains(roster, "\n"+left[0].Listen) && !strings.Contains(roster, "\n"+left[1].Listen)
+			})
+			alone.Stop()
+			alone.Upgrade()
+			if r := alone.Start("kettle", "pull", "--data", alone.Data, "team/policy@unknown", "--timeout", "5s")(); r.Code != waited {
+				t.Errorf("pulling a tag that the others may have: %+v", r)
+			}
+			for _, n := range left {
+				n.Upgrade()
+			}
+			mustPublish(c, alone, "new")
+			kettle(alone, 3, "pull", "team/policy@unknown")
+		})
+	}
 }

@@ -16,11 +16,12 @@ type Note struct {
 	// Site and Machine say whose note it is. A conversion leaves out what it does not know.
 	Site    string         `json:"site"`
 	Machine wire.MachineID `json:"machine"`
-	// Promised, Enrolled and Inherited are as in [wire.Standing], and Awaited as in [wire.TableFollow].
+	// Promised, Enrolled and Inherited are as in [wire.Standing], and Awaited and Peak as in [wire.TableFollow].
 	Promised  wire.Term    `json:"promised,omitzero"`
 	Enrolled  bool         `json:"enrolled,omitzero"`
 	Inherited bool         `json:"inherited,omitzero"`
 	Awaited   []wire.Voter `json:"awaited,omitempty"`
+	Peak      int          `json:"peak,omitzero"`
 	// Latest is the latest proposal. The disk has every record that was confirmed before it.
 	Latest wire.Proposal `json:"latest,omitzero"`
 }
@@ -70,6 +71,7 @@ type tableCopy struct {
 	round                         uint64
 	caughtUp, enrolled, inherited bool
 	awaited                       []wire.Voter
+	peak                          int
 
 	onDisk  Note
 	unsaved [][]byte
@@ -102,7 +104,7 @@ func (r *Replica) load(table Table, stored Stored) {
 	}
 	r.tableCopy = tableCopy{
 		table: table, latest: note.Latest, journalID: r.draw(), marks: map[uint64]int{},
-		promised: note.Promised, enrolled: note.Enrolled, inherited: note.Inherited, awaited: note.Awaited,
+		promised: note.Promised, enrolled: note.Enrolled, inherited: note.Inherited, awaited: note.Awaited, peak: note.Peak,
 		onDisk: note, lines: stored.Lines,
 	}
 	for _, record := range stored.Records {
@@ -154,7 +156,7 @@ func (r *Replica) take(p wire.Proposal) (taken bool) {
 	default:
 		r.skips++
 	}
-	r.latest, r.inherited, r.awaited = p, false, nil
+	r.latest, r.inherited, r.awaited, r.peak = p, false, nil, 0
 	r.promise(p.Position.Term)
 	return true
 }
@@ -205,7 +207,7 @@ func (r *Replica) save() {
 	}
 	w := Write{Records: slices.Clip(r.unsaved), Least: slices.Clip(r.owed), Note: Note{
 		Site: r.cfg.Site, Machine: r.cfg.Self.Machine, Promised: r.promised, Enrolled: r.enrolled,
-		Inherited: r.inherited, Awaited: r.awaited, Latest: r.latest,
+		Inherited: r.inherited, Awaited: r.awaited, Peak: r.peak, Latest: r.latest,
 	}}
 	if r.skips != r.skipsSaved {
 		w.Least = w.Records

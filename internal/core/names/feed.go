@@ -87,7 +87,8 @@ func (r *Replica) follow() {
 	}
 	r.serial++
 	to := r.peer(addr)
-	if r.send(to, &wire.TableFollow{Serial: r.serial, Standing: standing, Digest: digest, Cursor: up.cursor, Awaited: r.awaited}) {
+	follow := &wire.TableFollow{Serial: r.serial, Standing: standing, Digest: digest, Cursor: up.cursor, Awaited: r.awaited, Peak: r.peak}
+	if r.send(to, follow) {
 		up.serial, up.standing, up.digest = r.serial, standing, digest
 		if up.cursor.Version == 0 {
 			to.expect(r.now)

@@ -1,6 +1,8 @@
 package names
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -118,12 +120,30 @@ func (r *Replica) awaitedHeirs() (awaited []wire.Addr, inherited bool) {
 	return addrsOf(slices.Collect(maps.Keys(listed))), len(heirs) > 0
 }
 
+// unlistedHeirs counts the lasting machines that the old site has had beyond the heirs that have been heard. A roster forgets a machine
+// that leaves, and those that left may have confirmed a change by themselves. A site whose size no disk gives has had at least two.
+func (r *Replica) unlistedHeirs() int {
+	peak, lasting, heard := 0, map[wire.Addr]bool{}, map[wire.Addr]bool{}
+	for _, p := range r.machines() {
+		if !p.follow.Standing.Inherited {
+			continue
+		}
+		peak, heard[p.addr] = max(peak, p.follow.Peak), r.present(p) && r.hasAllOf(p)
+		lasting[p.addr] = lasting[p.addr] || !p.follow.Standing.Self.Spot
+		for _, v := range p.follow.Awaited { // In a site of only spot machines, those count as lasting.
+			lasting[v.Addr] = true
+		}
+	}
+	maps.DeleteFunc(heard, func(addr wire.Addr, whole bool) bool { return !whole || !lasting[addr] })
+	return max(cmp.Or(peak, 2)-max(len(heard), 1), 0)
+}
+
 // considerInheritance founds a converted site once it awaits nobody. The leader has done nothing yet, since the site has no register.
 func (r *Replica) considerInheritance() {
 	if r.leader.founding != 0 {
 		return
 	}
-	if awaited, inherited := r.awaitedHeirs(); inherited && len(awaited) == 0 {
+	if awaited, inherited := r.awaitedHeirs(); inherited && len(awaited) == 0 && r.unlistedHeirs() == 0 {
 		r.leader.founding = inheritedFounding
 	}
 }
@@ -135,7 +155,7 @@ func (r *Replica) explainUnfounded() string {
 		larger    = "this site has not been founded, and may be larger than it seems; "
 	)
 	c := r.coordinator
-	awaited, _ := r.awaitedHeirs()
+	awaited, inherited := r.awaitedHeirs()
 	outdated := slices.DeleteFunc(slices.Clone(awaited), func(addr wire.Addr) bool { return !slices.Contains(r.site.Outdated, addr) })
 	switch operatorWaits := r.now-c.askedAt < requestLife; {
 	case r.mayRunOnEarlierRelease() && (operatorWaits || len(awaited) == 0):
@@ -145,6 +165,9 @@ func (r *Replica) explainUnfounded() string {
 		return converted + list(outdated) + " still runs that; upgrade it"
 	case len(awaited) > 0:
 		return converted + "wait for all its voters; bring back the disks of " + list(awaited) + ", or " + recovery(awaited)
+	case inherited && r.unlistedHeirs() > 0:
+		return converted + fmt.Sprintf("may also be on %d lasting machines that had left this site before the upgrade; ", r.unlistedHeirs()) +
+			"start those with this release, or if they are lost for good, run `kettle recover --lost HOST...` with their addresses"
 	case operatorWaits && !r.site.Majority:
 		return larger + "start most of its machines, or run `kettle give-up` if they are lost for good"
 	case operatorWaits && len(c.unheard) > 0:

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func (m *machine) init() {
@@ -150,14 +149,39 @@ func TestAConvertedMachineThatListsOnlyItselfDeniesNoTag(t *testing.T) {
 	absent.disk = names.Stored{Records: bound("v2"), Note: names.Note{Inherited: true, Awaited: []wire.Voter{{Addr: absent.addr()}}}}
 	alone.start()
 	s.run(20 * time.Second)
-	var bug error
 	alone.resolve("v2", func(b binding) {
 		if b != (binding{"good", true}) {
-			bug = fmt.Errorf("v2 is %+v", b)
+			t.Errorf("v2 is %+v", b)
 		}
 	})
 	s.run(20 * time.Second)
-	knownissue.Expect(t, bug)
+	s.mustWait(alone, "kettle recover --lost")
+	absent.start()
+	s.mustResolve(alone, "v1", "v2")
+}
+
+// Two machines of five list only each other. The other three had left, and have since confirmed v2.
+func TestAConvertedSiteWaitsForAsManyMachinesAsItHasHad(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		s := newSite(t, 1, 2)
+		stayed := slices.Clone(s.machines)
+		left := []*machine{s.add(), s.add(), s.add()}
+		for _, m := range s.machines {
+			m.disk = names.Stored{Records: bound("v2"), Note: names.Note{Inherited: true, Peak: 5}}
+		}
+		for _, m := range stayed {
+			m.disk.Records, m.disk.Note.Awaited = bound("v1"), []wire.Voter{{Addr: stayed[0].addr()}, {Addr: stayed[1].addr()}}
+			m.start()
+		}
+		if s.mustWait(stayed[1], "3 lasting machines"); !lost {
+			each(left, start)
+			s.mustResolve(stayed[1], "v1", "v2")
+		} else if refusal := stayed[1].recover(addrs(left)...); refusal != "" {
+			t.Fatal(refusal)
+		}
+		s.mustResolve(stayed[1], "v1")
+	}
 }
 
 func TestAConvertedSiteMayRecoverWithoutADisk(t *testing.T) {

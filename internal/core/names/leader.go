@@ -94,7 +94,7 @@ func (r *Replica) voteForSelf() {
 		r.vote(l.ballotFor(&wire.Standing{Run: r.run}))
 	}
 	if standing := r.standing(); self.follow == nil || self.follow.Standing != standing {
-		self.follow, l.due = &wire.TableFollow{Standing: standing, Awaited: r.awaited}, true
+		self.follow, l.due = &wire.TableFollow{Standing: standing, Awaited: r.awaited, Peak: r.peak}, true
 	}
 }
 

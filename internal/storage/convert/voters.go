@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/netip"
 	"os"
@@ -62,6 +63,9 @@ func convertVoters(f Folder) error {
 	}
 	register := readRegister(stored.Records, old.Site)
 	note.Awaited = awaitedDisks(slices.Concat(register, old.Position.Voters, old.Position.Outgoing))
+	if f.Store.ConvertFrom() > 3 && !old.Inherited { // Format 4 has run the table, and so knew who had it.
+		note.Peak = 1
+	}
 	if len(register) == 0 {
 		return inherit(f, nil, note)
 	}
@@ -129,7 +133,9 @@ func inherit(f Folder, records [][]byte, note names.Note) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for line := range strings.SplitSeq(string(text), "\n") {
+	lines := strings.Split(string(text), "\n")
+	note.Peak = cmp.Or(note.Peak, peakOf(lines))
+	for _, line := range lines {
 		entry, _, _ := strings.Cut(line, "\t")
 		addr, err := netip.ParseAddrPort(entry)
 		listed := slices.ContainsFunc(note.Awaited, func(v wire.Voter) bool { return v.Addr == addr })
@@ -138,6 +144,25 @@ func inherit(f Folder, records [][]byte, note names.Note) error {
 		}
 	}
 	return saveNote(f, records, note)
+}
+
+// peakOf returns the most lasting machines that a roster's site has had at once, or zero if the roster does not say. Version 3 leaves
+// out those that were drained or given up. Version 2 has the peak in its edition, and version 1 lists its dead.
+func peakOf(lines []string) (peak int) {
+	if strings.HasPrefix(lines[0], "kettle roster 1 ") {
+		lines = rosterAdditions(1, lines[1:])
+	}
+	for _, line := range lines {
+		var edition, members, voters int
+		if entry, _, _ := strings.Cut(line, "\t"); line != rosterLine(entry) {
+			continue
+		} else if _, err := fmt.Sscanf(entry, "peak voters %d", &voters); err == nil {
+			return voters
+		} else if _, err := fmt.Sscanf(entry, "edition %d %d", &edition, &members); err == nil {
+			peak = members
+		}
+	}
+	return peak
 }
 
 // saveNote adds records and a note to the table, unless a daemon of today's format has saved a note there.
