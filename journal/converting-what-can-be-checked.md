@@ -42,7 +42,9 @@ The third uses a date that is inside the listing, which no copy changes. A copy 
 A third date narrows the gap. A file's mark is made when the machine first stores the file, and no pull moves it, so an addition whose mark is older than the format file is kept too.
 A first attempt to reproduce the loss failed, and showed that a listing on the disk keeps its date when it is saved again. The listing must be lost first.
 
-A private addition had no listing, so it has no date. All are kept from format 3. From format 4 none is: 0.2.0 left as cache only those that an origin lists.
+A private addition had no listing, so it has no date. All are kept from format 3. From format 4 none was at first, since 0.2.0 left as cache only those that an origin lists. But an origin can delete its files.
+Keeping all would turn a model that one machine added privately into an addition on every machine that pulled it, because the owner travels with the pieces.
+So the same three dates decide, with the earliest listing that has the file in place of the addition's own. A machine that pulled such a file before 0.3.0 now keeps it too.
 
 ## Why one old test cannot come back
 
@@ -50,6 +52,21 @@ A private addition had no listing, so it has no date. All are kept from format 3
 It passed because the adder's small files had second names in the store. Those are cache, and eviction removes them. `TestWhatMayHaveBeenAddedIsKept` builds that adder's folder, which then has the puller's records.
 A conversion sees one folder, so it treats both alike. One of the two tests must fail, and only keeping is safe.
 The successor demands the old result for formats 3 and 4. For formats 1 and 2 it demands that the puller keeps the files, that `kettle rm` frees them there, and that the adder's copy stays.
+
+## Machines that had left
+
+A site of 0.2.0 or earlier has no register, so its conversion waited for the machines in its rosters. But a roster forgets a machine that says goodbye. If two of three leave, the third lists only itself,
+while the two still list all three, and can return as a majority and publish. The third then founded the site alone, and denied their tag.
+
+| Option | Result |
+|---|---|
+| Wait whenever a roster lists one machine | Two machines of five have the same fault. Not built. |
+| Wait for the machines that the roster lists as away | 0.2.0 lists only those with files of their own, and does not say which were spot machines. Not built. |
+| Demand `kettle init` of every such site | Every healthy upgrade then needs a step, and an operator who types it by habit gets the same wrong answer. Not built. |
+| **Wait for as many lasting machines as the site ever had at once** | Chosen. Every old roster has that number: 0.2.0 as its peak of voters, 0.1.0 in its edition, and the build before that as its dead. |
+
+A site that has shrunk for good, with no drain or `give-up` that its release recorded, needs one `kettle recover`. If no roster gives the number, two machines are needed.
+A count cannot tell which machines are missing. If those that left were all replaced by new ones, and then ran apart from the rest, the old release already had two sites. Their tables are joined when they meet.
 
 ## Grants
 

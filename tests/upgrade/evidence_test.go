@@ -83,14 +83,41 @@ func TestAnOldAdditionThatWasListedAgainIsKeptIfItsMarkWasCopiedLast(t *testing.
 }
 
 func TestAPrivateAdditionThatTwoConversionsLeftAsCacheIsKept(t *testing.T) {
+	t.Parallel()
+	for _, copiedAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("copied again ", copiedAgain), func(t *testing.T) {
+			repo := model("org/gated")
+			repo.Access, repo.Tokens = hub.Private, []string{"token"}
+			c := cluster.New(t, 0, repo)
+			n := c.Me().With("HF_TOKEN=token").Running(cluster.Format2).Serve()
+			addPrivately(c, n, repo.Name)
+			n.Stop()
+			runOnce(n, cluster.Format3)
+			copyWithoutTimes(n)
+			if runOnce(n, cluster.Format4); copiedAgain {
+				copyWithoutTimes(n)
+				n.Run(0, "sh", "-c", `sleep 0.1; touch "$0"/marks/*`, n.Data)
+			}
+			if err := leftAsCache(n); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAPrivateAdditionThatFormat4OnlyPulledStaysCache(t *testing.T) {
 	repo := model("org/gated")
 	repo.Access, repo.Tokens = hub.Private, []string{"token"}
 	c := cluster.New(t, 0, repo)
-	n := c.Me().With("HF_TOKEN=token").Running(cluster.Format2).Serve()
-	addPrivately(c, n, repo.Name)
-	n.Stop()
-	runOnce(n, cluster.Format3)
-	copyWithoutTimes(n)
-	runOnce(n, cluster.Format4)
-	knownissue.Expect(t, leftAsCache(n))
+	adder := c.Me().With("HF_TOKEN=token").Running(cluster.Format4).Serve()
+	puller := c.Me().With("HF_TOKEN=token").Running(cluster.Format4).Serve()
+	c.Settle()
+	addPrivately(c, adder, repo.Name)
+	kettle(puller, 0, "pull", repo.Name, "--to", "pulled")
+	if puller.Stop(); leftAsCache(puller) == nil {
+		t.Error("a machine that only pulled the files keeps them")
+	}
+	if adder.Stop(); leftAsCache(adder) != nil {
+		t.Error("the adder does not keep them")
+	}
 }

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
@@ -92,7 +94,7 @@ func earlierEntries(f Folder, items []catalog.Item, made []kept.Entry) ([]kept.E
 		return nil, err
 	}
 	listed := listedAdditions(f, items)
-	private, err := privateAdditions(f, slices.Concat(made, listed))
+	private, err := privateAdditions(f, items, slices.Concat(made, listed))
 	return slices.Concat(pins, listed, private), err
 }
 
@@ -162,13 +164,13 @@ func listedAdditions(f Folder, items []catalog.Item) (entries []kept.Entry) {
 // the largest file and of its mark must agree. A pull may move the file's date, and never moves the mark's.
 func addedLate(f Folder) func(catalog.Item, []source.Key) bool {
 	raised, err := f.FS.Stat(filepath.Join(f.Data, "store", "format"))
+	marks := sync.OnceValue(func() map[string]time.Time { return markDates(f) })
 	return func(item catalog.Item, stored []source.Key) bool {
 		if f.Store.ConvertFrom() < 3 || err != nil || !item.Taken.After(raised.Modified) {
 			return false
 		}
 		largest := slices.MaxFunc(stored, func(a, b source.Key) int { return cmp.Compare(a.Size, b.Size) })
-		mark, err := f.FS.Stat(filepath.Join(f.Data, "marks", largest.String()+".public"))
-		if err == nil && mark.Modified.Before(raised.Modified) {
+		if marked, found := marks()[largest.String()]; found && marked.Before(raised.Modified) {
 			return false
 		}
 		file, err := f.FS.Stat(f.Store.Path(largest))
@@ -177,12 +179,43 @@ func addedLate(f Folder) func(catalog.Item, []source.Key) bool {
 	}
 }
 
-// privateAdditions keeps the files of every `add --private` as one addition, unless some other has them. They had no listing, only
-// a line in the log of what is private.
-func privateAdditions(f Folder, others []kept.Entry) ([]kept.Entry, error) {
-	if f.Store.ConvertFrom() > 3 { // The earlier conversions left only the files that an origin lists.
-		return nil, nil
+// markDates returns the date of each file's mark, public or private, by the file's key. A mark that cannot be read counts as none.
+func markDates(f Folder) map[string]time.Time {
+	dates := map[string]time.Time{}
+	marks, _ := os.ReadDir(filepath.Join(f.Data, "marks"))
+	for _, mark := range marks {
+		if info, err := mark.Info(); err == nil {
+			key, _, _ := strings.Cut(mark.Name(), ".")
+			dates[key] = info.ModTime()
+		}
 	}
+	return dates
+}
+
+// pulledLate returns which of some files came after the folder's format 4, by [addedLate] and the earliest listing of each.
+func pulledLate(f Folder, items []catalog.Item, files []source.Key) map[source.Key]bool {
+	first := map[source.Key]*catalog.Item{}
+	for _, key := range files {
+		first[key] = nil
+	}
+	for i, item := range items {
+		for _, e := range item.Files {
+			if earliest, asked := first[e.Key]; asked && (earliest == nil || item.Taken.Before(earliest.Taken)) {
+				first[e.Key] = &items[i]
+			}
+		}
+	}
+	late, isLate := map[source.Key]bool{}, addedLate(f)
+	for key, item := range first {
+		late[key] = f.Store.ConvertFrom() > 3 && item != nil && isLate(*item, []source.Key{key})
+	}
+	return late
+}
+
+// privateAdditions keeps the files of every `add --private` as one addition, unless some other has them. They had no listing, only
+// a line in the log of what is private. A machine that pulled them from the adder has that line too, so what is known to have been
+// pulled under format 4 stays cache.
+func privateAdditions(f Folder, items []catalog.Item, others []kept.Entry) ([]kept.Entry, error) {
 	log, err := accessLines(f)
 	if err != nil {
 		return nil, err
@@ -202,7 +235,8 @@ func privateAdditions(f Folder, others []kept.Entry) ([]kept.Entry, error) {
 			files.Files, accounted[key] = append(files.Files, source.Entry{Path: key.String(), Key: key}), true
 		}
 	}
-	if len(files.Files) == 0 {
+	late := pulledLate(f, items, source.Keys(files.Files))
+	if files.Files = slices.DeleteFunc(files.Files, func(e source.Entry) bool { return late[e.Key] }); len(files.Files) == 0 {
 		return nil, nil
 	}
 	r := inventory.NewRelease(files, nil, files.Sum())
