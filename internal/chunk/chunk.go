@@ -14,6 +14,9 @@ const (
 	Alignment = 4 << 10
 	// MaxLength is the length of the longest buffer.
 	MaxLength = Alignment << (sizes - 1)
+	// Spare is the capacity that every buffer has beyond its length, at least. A frame is decrypted where it is to stay, and
+	// its authentication tag needs room meanwhile.
+	Spare = Alignment
 
 	sizes = 9
 )
@@ -44,15 +47,15 @@ func Get(length int) Buffer {
 		m, _ = pools[size].Get().(*memory)
 	}
 	if m == nil && huge {
-		m = fromHugePages(&pools[size], Alignment<<size)
+		m = fromHugePages(&pools[size], Alignment<<size+Spare)
 	} else if m == nil {
-		m = &memory{bytes: aligned(Alignment << size), pool: &pools[size]}
+		m = &memory{bytes: aligned(Alignment<<size + Spare), pool: &pools[size]}
 	}
 	m.references.Store(1)
 	return Buffer{Bytes: m.bytes[:length], memory: m}
 }
 
-// aligned allocates whole pages. Go starts a power of two of them on a page, but does not promise it.
+// aligned allocates whole pages. Go starts them on a page, but does not promise it.
 func aligned(length int) []byte {
 	for spare := 0; ; spare = Alignment {
 		b := make([]byte, length+spare)

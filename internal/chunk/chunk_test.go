@@ -9,7 +9,7 @@ func TestBuffersSuitDirectIO(t *testing.T) {
 	for _, length := range []int{0, 1, Alignment, Alignment + 1, 5 * Alignment, MaxLength - 1, MaxLength} {
 		b := Get(length)
 		address := uintptr(unsafe.Pointer(unsafe.SliceData(b.Bytes)))
-		if len(b.Bytes) != length || cap(b.Bytes)%Alignment != 0 || address%Alignment != 0 {
+		if len(b.Bytes) != length || cap(b.Bytes) < length+Spare || cap(b.Bytes)%Alignment != 0 || address%Alignment != 0 {
 			t.Errorf("Get(%d) has %d of %d bytes at %#x", length, len(b.Bytes), cap(b.Bytes), address)
 		}
 		b.Release()

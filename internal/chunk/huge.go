@@ -37,7 +37,7 @@ func fromHugePages(pool *sync.Pool, length int) (m *memory) {
 		b[page*hugePage] = 1 // The kernel takes only those that are in use.
 	}
 	(*makeHuge.Load())(b)
-	for part := range slices.Chunk(b, length) {
+	for part := range slices.Chunk(b[:len(b)-len(b)%length], length) {
 		if m != nil {
 			pool.Put(m)
 		}

@@ -17,7 +17,7 @@ func TestBuffersFromHugePagesAreAlignedAndApart(t *testing.T) {
 	for range 50 {
 		b := Get(minHuge)
 		start := &b.Bytes[0]
-		if !b.memory.huge || seen[start] || uintptr(unsafe.Pointer(start))%minHuge != 0 || cap(b.Bytes) != minHuge {
+		if !b.memory.huge || seen[start] || uintptr(unsafe.Pointer(start))%Alignment != 0 || cap(b.Bytes) != minHuge+Spare {
 			t.Fatalf("got %d bytes at %p", cap(b.Bytes), start)
 		}
 		seen[start] = true

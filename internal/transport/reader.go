@@ -130,11 +130,10 @@ func (r *reader) readData(length int) error {
 }
 
 // fill reads a frame's body, no faster than the download rate. To the sender, that looks like a slower link. Bytes count as
-// progress as they come, so that a slow link is not taken for a stalled one.
+// progress as they come, so that a slow link is not taken for a stalled one. The body is opened in place, so it needs
+// capacity for seal.Overhead more bytes, which are overwritten.
 func (r *reader) fill(body []byte) error {
-	buffer := buffers.Get().(*[bufferLength]byte)
-	defer buffers.Put(buffer)
-	record := buffer[:len(body)+seal.Overhead]
+	record := body[:len(body)+seal.Overhead]
 	for have, allowed := 0, 0; have < len(record); {
 		if have == allowed {
 			more, err := r.link.transport.downloadLimit.Load().take(r.link.ctx, len(record)-have)
