@@ -155,6 +155,9 @@ func (w *Writer) writeAt(p []byte, offset int64) error {
 	if w.file.huge.Prepare(offset) {
 		w.file.countUnwritten()
 	}
+	if w.file.huge.Write(p, offset) {
+		return nil
+	}
 	_, err := w.destination().WriteAt(p, offset)
 	return vfs.Problem(err)
 }

@@ -31,13 +31,17 @@ var (
 // It is safe for concurrent use, and a nil one does nothing.
 type HugePages struct {
 	file    *os.File
-	runs    []sync.Once
+	runs    []run
 	refused atomic.Bool  // The kernel is too old, or has no huge pages to give.
 	skipped atomic.Int64 // runs
 
 	// The kernel moves only what is mapped. The file is mapped once, since every change of a mapping waits for every move.
-	mu      sync.RWMutex
-	mapping // empty after Close
+	mapping
+}
+
+type run struct {
+	prepared sync.Once
+	huge     atomic.Bool
 }
 
 // NewHugePages returns nil unless a file is large and on tmpfs. It must have its full size already.
@@ -45,22 +49,18 @@ func NewHugePages(f File, size int64) *HugePages {
 	if size < hugeRun || !InMemory(f) {
 		return nil
 	}
-	file := f.(osFile).File
-	m, err := mapAligned(file, size, unix.PROT_NONE)
-	if err != nil {
+	h := &HugePages{file: f.(osFile).File, runs: make([]run, size/hugeRun+1)}
+	if h.open(h.file, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED) != nil {
 		return nil
 	}
-	return &HugePages{file: file, runs: make([]sync.Once, size/hugeRun+1), mapping: m}
+	return h
 }
 
 // Close must come before the file is closed or settled. Until then, the file counts as open for writing.
 func (h *HugePages) Close() {
-	if h == nil {
-		return
+	if h != nil {
+		h.close()
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.unmap()
 }
 
 // InUse reports whether most of the file is getting huge pages.
@@ -73,17 +73,32 @@ func (h *HugePages) Prepare(offset int64) (grown bool) {
 	if h == nil || h.refused.Load() {
 		return false
 	}
-	h.runs[offset/hugeRun].Do(func() { // Other writers wait, since the kernel gives up on pages that are in use.
+	r := &h.runs[offset/hugeRun]
+	r.prepared.Do(func() { // Other writers wait, since the kernel gives up on pages that are in use.
 		if !collapses.allows() {
 			h.skipped.Add(1)
 			return
 		}
-		if err := h.collapse(offset - offset%hugeRun); err != nil && !errors.Is(err, unix.EAGAIN) {
+		start := offset - offset%hugeRun
+		err := h.collapse(start)
+		resident.add(&h.mapping, start, start+hugeRun)
+		if r.huge.Store(err == nil); err != nil && !errors.Is(err, unix.EAGAIN) {
 			h.refused.Store(true)
 		}
 		grown = true
 	})
 	return grown
+}
+
+// Write follows Prepare. It copies p into the file's pages, and reports whether it could. If not, the caller must write all
+// of p in the usual way, which also names any error. Many goroutines can copy at once, where the kernel lets only one write.
+func (h *HugePages) Write(p []byte, offset int64) bool {
+	return h.Fill(offset, int64(len(p)), func(room []byte) bool { return copy(room, p) == len(p) })
+}
+
+// Fill is Write for a caller that puts the bytes in their room itself. It must not keep the room, and may be stopped halfway.
+func (h *HugePages) Fill(offset, length int64, fill func(room []byte) bool) bool {
+	return h != nil && h.runs[offset/hugeRun].huge.Load() && h.use(offset, length, fill)
 }
 
 // collapse moves a run to huge pages, and fills its holes. EAGAIN says nothing about other runs.
@@ -106,8 +121,7 @@ func (h *HugePages) collapse(start int64) error {
 		return unix.EAGAIN
 	}
 	defer collapsing.Release(end - start)
-	run := h.mapped[start:end]
 	var err error
-	collapses.paid(cpuTime(func() { err = unix.Madvise(run, unix.MADV_COLLAPSE) }))
-	return errors.Join(err, unix.Madvise(run, unix.MADV_DONTNEED)) // That only unmaps them.
+	collapses.paid(cpuTime(func() { err = unix.Madvise(h.mapped[start:end], unix.MADV_COLLAPSE) }))
+	return err
 }

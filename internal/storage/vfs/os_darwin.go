@@ -116,6 +116,12 @@ func (*HugePages) InUse() bool { return false }
 // Prepare does nothing here.
 func (*HugePages) Prepare(int64) (grown bool) { return false }
 
+// Write does nothing here.
+func (*HugePages) Write([]byte, int64) bool { return false }
+
+// Fill does nothing here.
+func (*HugePages) Fill(_, _ int64, _ func([]byte) bool) bool { return false }
+
 // View is for Linux's tmpfs.
 type View struct{}
 
