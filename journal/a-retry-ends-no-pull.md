@@ -17,4 +17,10 @@ Counting only the pieces that the retry itself had held was the first idea. It l
 | Before | 10 of 12 |
 | After | 0 of 12 |
 
-Those constants were changed by hand, so no test forces the overlap. With the real constants, the test meets it only rarely.
+Those constants were changed by hand. With the ordinary timers, that test failed 6 of 90 runs before the fix, and 0 of 90 after.
+
+`TestARetryOfTheDiskEndsNoPullThatIsReplacingTheFile` forces the overlap. Its disk holds a retry's first read until a new piece is written, and its origin stalls until that retry has ended.
+It failed 5 of 5 runs with the fix undone, and passed 11 of 11 with the fix.
+
+A second reading found no endless fetch: a retry reads only pieces that are aside already, so a fetched piece that is unreadable is still found by the seal, which calls `load`.
+`load` is also called when room has been found for a repair (`room.go`), and has the same blind spot if some old pieces are still aside by then. No test tries that.
