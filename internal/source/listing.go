@@ -34,6 +34,9 @@ type Listing struct {
 	// Taken is when the origin gave the listing, by the hub's clock if it states its time, and else by the asking
 	// node's. It only ranks remembered listings while the origin is down.
 	Taken time.Time `json:"taken,omitzero"`
+	// Named says when each branch and tag last meant the commit, as far as the fleet remembers. It is set only on a remembered
+	// listing that was asked for by its commit, and the catalog does not save it.
+	Named map[string]time.Time `cbor:"-" json:"named,omitempty"`
 	// Delay is how long the origin took over it, which tells every fetcher how
 	// patient to be. It is passed on, but not remembered.
 	Delay time.Duration `cbor:"delay,omitzero" json:"-"`

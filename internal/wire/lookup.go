@@ -106,7 +106,7 @@ type Answer struct {
 	Dropped bool `cbor:"8,keyasint,omitzero"`
 	// Unknown is set, with a temporary problem, if a search of memory has found nothing while some nodes were away.
 	Unknown bool `cbor:"14,keyasint,omitzero"`
-	// Aliases are those of all the Memory replies, if the question is FindPin and no pin answers for it.
+	// Aliases are those of all the Memory replies.
 	Aliases []Alias `cbor:"70,keyasint,omitempty"`
 	// Store is set by an agent whose signed request to an object store has failed for now. It is the address, with no secret.
 	Store *string `cbor:"10,keyasint,omitzero"`
@@ -144,6 +144,7 @@ type Memory struct {
 	// PinHeard is set in reply to FindPin, if the sender has ever heard that a release of that name was pinned.
 	PinHeard bool `cbor:"6,keyasint,omitzero"`
 	// Aliases are set in reply to FindPin and AnnouncePin. They are the sender's names for pinned commits.
+	// In reply to FindListing for a commit, they are all the names that the commit has had there.
 	Aliases []Alias `cbor:"70,keyasint,omitempty"`
 	// Access is sent with or without a listing.
 	Access Access `cbor:"60,keyasint,omitzero"`

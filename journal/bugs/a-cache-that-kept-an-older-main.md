@@ -28,3 +28,7 @@ A file of notes beside each ref would be exact, but other clients rewrite refs w
 **Cost.** One or two more lookups where the order is not plain, each of up to 30 s in an outage. Published names no longer wait five seconds.
 
 **Tests.** `TestAfterAPullItsRefNamesThatCommitOrALaterOne`, `TestAPullOfTheLatestTagIsFoundWithoutARevision`.
+
+**Later.** The fleet's time for the cache's commit was that of its last lookup, so one pull by hash made the old commit seem new, and every pull of `main` in an outage then exited 5.
+A remembered listing of a commit now says when each branch last named it. The coordinator merges those times from all replies, as it does for pins, because the node with the best listing may know only the hash.
+`TestALookupByHashKeepsNoOldCommitAsMainInAnOutage` spreads the three facts over three machines.

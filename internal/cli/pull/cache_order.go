@@ -86,14 +86,15 @@ func (a *answer) isLaterThan(ctx context.Context, ref hfcache.Ref) (bool, error)
 	return false, fmt.Errorf("%s %w", target, errOvertaken)
 }
 
-// isRememberedAsLater reports whether the fleet had another commit from the hub before it had the answer's. Otherwise it fails: a
-// commit that the fleet had later may have been asked for by its hash, and one that it never had may have come with a copy of the cache.
+// isRememberedAsLater reports whether the fleet last saw the revision mean another commit before it saw the answer's. If the fleet has
+// had that commit only by its hash, the time of that lookup counts. Otherwise it fails, since the commit may have come with a copy of the cache.
 func (a *answer) isRememberedAsLater(ctx context.Context, other string, taken time.Time) (bool, error) {
 	known, err := a.lookUp(ctx, other)
 	if isInterrupted(ctx, err) {
 		return false, cmp.Or(ctx.Err(), err)
 	}
-	if known.Listing.Commit != other || !known.Listing.Taken.Before(taken) {
+	seen := cmp.Or(known.Listing.Named[cmp.Or(a.pull.request.Target.Revision, source.DefaultRevision)], known.Listing.Taken)
+	if known.Listing.Commit != other || !seen.Before(taken) {
 		return false, a.undecided(other, errors.New("the hub is failing"))
 	}
 	return true, nil

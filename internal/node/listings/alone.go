@@ -51,7 +51,7 @@ func (s *Service) answerAlone(ctx context.Context, q wire.Question, token string
 	if memory == nil {
 		return nil
 	}
-	remembered := &wire.Answer{Question: q, Listing: memory.Listing, Stranger: memory.Stranger, Asked: time.Now()}
+	remembered := &wire.Answer{Question: q, Listing: memory.Listing, Stranger: memory.Stranger, Aliases: memory.Aliases, Asked: time.Now()}
 	if q.OfMemory() {
 		return remembered
 	}

@@ -27,6 +27,7 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 	case wire.FindListing:
 		if listing, ok := g.search(q); ok {
 			memory.Listing, memory.Stranger = &listing, listing.Restricted() && !g.hasHad(listing, q.Credential)
+			memory.Aliases = g.formerNames(q.Target)
 		}
 		if q.Target.Origin() != source.NoOrigin {
 			memory.Access = g.report(q)
@@ -143,6 +144,18 @@ func (g *gate) namesOf(commit source.Target) (names []string) {
 	}
 	slices.Sort(names)
 	return slices.DeleteFunc(names, source.IsCommit)
+}
+
+// formerNames returns when each branch and tag last meant a commit on this node. A listing's own time cannot show that, since a
+// lookup by the commit's hash renews it.
+func (g *gate) formerNames(commit source.Target) (aliases []wire.Alias) {
+	if !commit.NamesCommit() {
+		return nil
+	}
+	for revision, taken := range g.catalog.LastNamed(commit) {
+		aliases = append(aliases, wire.Alias{Revision: revision, Commit: commit.Revision, Taken: taken})
+	}
+	return wire.MergeAliases(aliases, nil)
 }
 
 // branchOf returns the revision by which to ask about access to a repository, once one of its commits is gone. A registry has

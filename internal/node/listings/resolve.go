@@ -74,6 +74,12 @@ func (s *Service) resolutionIn(answer *wire.Answer) (resolution, error) {
 	if r.Asked = answer.Asked; answer.Remembered {
 		r.Remembered, r.Granted = true, answer.Asked.Add(-answer.GrantAge)
 		r.Guarded = false // The hub may have said that of another caller.
+		if len(answer.Aliases) > 0 {
+			r.Named = map[string]time.Time{}
+		}
+		for _, alias := range answer.Aliases {
+			r.Named[alias.Revision] = alias.Taken
+		}
 	}
 	return r, checkListing(answer.Question.Target, *answer.Listing)
 }

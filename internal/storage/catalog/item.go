@@ -96,6 +96,21 @@ func (c *Catalog) Names(target source.Target) map[string]string {
 	return commits
 }
 
+// LastNamed returns when each branch and tag last named a commit, even if it has named another since.
+func (c *Catalog) LastNamed(commit source.Target) map[string]time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	named := map[string]time.Time{}
+	for _, s := range c.group(groupOf(commit.Repo, commit.URL)) {
+		for revision, taken := range s.revisions {
+			if s.commit == commit.Revision && revision != s.commit {
+				named[revision] = later(named[revision], taken)
+			}
+		}
+	}
+	return named
+}
+
 // Any reports whether the catalog has any listing.
 func (c *Catalog) Any() bool { return len(c.everything()) > 0 }
 

@@ -45,7 +45,7 @@ func revisionOf(target source.Target) string {
 
 // newRecord returns what one call of Save says.
 func newRecord(target source.Target, l source.Listing, ids map[string]manifest.Hash) (record, error) {
-	l.Taken = l.Taken.UTC()
+	l.Taken, l.Named = l.Taken.UTC(), nil
 	if !slices.IsSortedFunc(l.Files, byPath) {
 		l.Files = slices.SortedFunc(slices.Values(l.Files), byPath)
 	}
