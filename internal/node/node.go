@@ -35,6 +35,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/courier"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
+	"github.com/kettle-swarm/kettle/internal/node/files"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/keep"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
@@ -88,6 +89,8 @@ type Config struct {
 	UploadRate, DownloadRate, OriginRate int64
 	// HelperCache is how many bytes of memory the node offers for fetching what only others want.
 	HelperCache int64
+	// Memory is how many bytes of verified pieces the node keeps for streams. Zero means DefaultMemory.
+	Memory int64
 	// NoLending keeps the node, and its site while it coordinates, from fetching for other sites.
 	NoLending bool
 	// Namespaces are those in which the fleet may publish, besides any that other nodes list.
@@ -152,6 +155,7 @@ type Node struct {
 	courier   *courier.Courier
 	tunnels   *tunnel.Tunnels
 	ranges    *ranges.Service
+	files     *files.Service
 	origin    *origin.Client
 	catalog   *catalog.Catalog
 	collector *gc.Collector
@@ -258,7 +262,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.orders = openOrders(n)
 	n.openCollector(files)
 	n.relistOrdered()
-	n.ranges = newRanges(n)
+	n.openReading()
 	messages := n.openInbox(fromLinks)
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
@@ -424,6 +428,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.calls.Wait()
 	n.courier.Wait()
 	n.ranges.Wait()
+	n.files.Window.Wait()
 	n.loop.Wait()
 	n.origin.Close()
 	return n.store.Close()

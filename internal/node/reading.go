@@ -5,26 +5,29 @@ import (
 	"context"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/files"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
+	"github.com/kettle-swarm/kettle/internal/node/window"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-func newRanges(n *Node) *ranges.Service {
-	return ranges.New(n.loop.Context(), ranges.Config{
-		Self: n.cfg.Listen, Store: n.store, Owns: n.listings.Owns,
+// DefaultMemory lets a stream keep 48 pieces of a 5 GB shard on their way, which is enough for a full row of machines to feed each other.
+const DefaultMemory = 1 << 30
+
+// openReading makes the parts by which callers read files that need not be stored here.
+func (n *Node) openReading() {
+	host, memory := filesHost{n}, window.New(n.loop.Context(), cmp.Or(n.cfg.Memory, DefaultMemory))
+	n.ranges = ranges.New(n.loop.Context(), ranges.Config{
+		Self: n.cfg.Listen, Store: n.store, Window: memory, Owns: n.listings.Owns,
 		Dial: func(holder wire.Addr, site string) wire.Link {
 			return n.transport.Dial(holder, cmp.Or(site, n.cfg.Site), wire.ForRanges)
 		},
-		Calls: n.calls,
-		Verify: func(ctx context.Context, key source.Key) {
-			n.cfg.Log.Warn("a stored piece has gone bad; checking the whole file", "key", key)
-			_, _ = n.transfer.ForCollector().Verify(ctx, key) // The next reader complains again.
-		},
+		Calls: n.calls, Verify: host.Verify,
 		Counted: func(bytes int64, remote bool) {
 			received := status.Bytes{Site: bytes}
 			if remote {
@@ -33,6 +36,34 @@ func newRanges(n *Node) *ranges.Service {
 			n.loop.Post(func() { n.transfer.CountReceived(received) })
 		},
 	})
+	n.files = &files.Service{Host: host, Store: n.store, Listings: n.listings, Ranges: n.ranges, Window: memory}
+}
+
+// OpenRelease is [files.Service.Open].
+func (n *Node) OpenRelease(ctx context.Context, r files.Request) (*files.Release, error) {
+	return n.files.Open(ctx, r)
+}
+
+// filesHost implements files.Host.
+type filesHost struct{ *Node }
+
+func (h filesHost) Fetch(ctx context.Context, r files.Request, entries []source.Entry, update func(status.File),
+	sealed func(source.Entry, storage.Record) error,
+) error {
+	// Each read checks its own bytes from the disk, so the files need no check before they are handed over.
+	how := manner{delivery: true, stock: true}
+	return h.fetch(ctx, r.Target, r.Listing, entries, how, r.Token, update, func(e source.Entry, record storage.Record, _ string) error {
+		return sealed(e, record)
+	})
+}
+
+func (h filesHost) Reserve(entries []source.Entry) (release func()) {
+	return h.transfer.Reserve(entries)
+}
+
+func (h filesHost) Verify(ctx context.Context, key source.Key) {
+	h.cfg.Log.Warn("a stored piece has gone bad; checking the whole file", "key", key)
+	_, _ = h.transfer.ForCollector().Verify(ctx, key) // The next reader complains again.
 }
 
 // LendRemote calls use with a file that stays on the other members that have sealed it, and then waits until ctx or the

@@ -33,6 +33,7 @@ func calls() []callKind {
 		defineCall(&Draw{}, InCore|Repeatable),
 		defineCall(&FindHolders{}, InCore|Repeatable),
 		defineCall(&Crossing{}, InCore|Repeatable),
+		defineCall(&TakeSeat{}, InCore|Repeatable),
 		defineCall(&Refusal{}, InCore|Repeatable),
 
 		defineCall(&NameSync{}, Repeatable),

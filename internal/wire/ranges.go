@@ -33,6 +33,8 @@ type Holders struct {
 	Unsure bool `cbor:"3,keyasint,omitzero"`
 	// Site is set if they are in another site than the receiver. Whatever is read from them then needs a Crossing.
 	Site string `cbor:"4,keyasint,omitzero"`
+	// Coming is set if some member wants the file, and so is likely to have it later.
+	Coming bool `cbor:"5,keyasint,omitzero"`
 }
 
 func (Holders) limit() int { return SmallMessage }
@@ -77,6 +79,8 @@ type LayerRequest struct {
 	Key source.Key `cbor:"2,keyasint"`
 	// Owner stands for the source that has listed the file to the sender's caller.
 	Owner source.Owner `cbor:"3,keyasint,omitzero"`
+	// Starts asks instead for the state of the whole file's SHA-256 at the start of each piece.
+	Starts bool `cbor:"4,keyasint,omitzero"`
 }
 
 func (LayerRequest) limit() int { return SmallMessage }

@@ -74,6 +74,9 @@ type Request struct {
 	Release uint32 `cbor:"7,keyasint,omitzero"`
 	// End, if set, is the start of the first block that the sender does not want.
 	End int64 `cbor:"30,keyasint,omitzero"`
+	// These are for ForRanges links. Relay asks for a whole piece from the receiver's memory, and Midstates for the piece's midstates.
+	Relay     bool `cbor:"31,keyasint,omitzero"`
+	Midstates bool `cbor:"32,keyasint,omitzero"`
 }
 
 // Busy ends a request for which the sender's link has no room. The sender has put its

@@ -37,6 +37,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lookup"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/core/rows"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -86,6 +87,7 @@ type Coordinator struct {
 	mesh        mesh
 	prover      prover
 	finder      holderFinder
+	seating     rows.Seating
 	distant     distantFiles
 	searches    []*distantFile // those that have askers
 	lookups     *lookup.Broker

@@ -81,7 +81,7 @@ func (c *Coordinator) findHolders(asker caller, from wire.Addr, m *wire.FindHold
 			}
 		}
 	}
-	f.found.Unsure, f.askers = here.Unsure, append(f.askers, asker)
+	f.found.Unsure, f.found.Coming, f.askers = here.Unsure, here.Coming, append(f.askers, asker)
 	if c.answerAskers(f); len(f.askers) == 1 {
 		c.searches = append(c.searches, f)
 	}

@@ -27,7 +27,8 @@ type holderFinder struct {
 type holders struct {
 	all    []wire.Addr
 	byRack map[string][]wire.Addr
-	unsure bool
+	// These are as in wire.Holders.
+	unsure, coming bool
 }
 
 // answer names holders in the asker's rack, or else any. A member is given the same ones for each file that they all have,
@@ -49,7 +50,7 @@ func (f *holderFinder) answer(now time.Time, tracker *availability.Tracker, rack
 	if len(named) == 0 {
 		named = someOf(found.all, rank, nil)
 	}
-	return &wire.Holders{Key: key, Addrs: named, Unsure: found.unsure}
+	return &wire.Holders{Key: key, Addrs: named, Unsure: found.unsure, Coming: found.coming}
 }
 
 func someOf(holders []wire.Addr, rank uint64, except []wire.Addr) (named []wire.Addr) {
@@ -65,6 +66,7 @@ func findHolders(now time.Time, tracker *availability.Tracker, key source.Key) *
 	found := &holders{byRack: map[string][]wire.Addr{}}
 	file := tracker.Lookup(now, key)
 	found.unsure = file != nil && (file.MayBeStored() || file.Searching())
+	found.coming = file != nil && len(file.Tally().Wanters) > 0
 	for c := range tracker.Copies(key) {
 		// A member that has restarted has only unproven copies, and hashes each piece before it is read.
 		switch h := c.Member.Holding(key); {
@@ -77,4 +79,12 @@ func findHolders(now time.Time, tracker *availability.Tracker, key source.Key) *
 		}
 	}
 	return found
+}
+
+// seat answers a member that streams a release.
+func (c *Coordinator) seat(member wire.Addr, m *wire.TakeSeat) *wire.Seat {
+	return c.seating.Seat(c.now, member, c.tracker.Member(member).Rack, m, func(addr wire.Addr) bool {
+		entry := c.roster.Member(addr)
+		return entry != nil && entry.Present() && !entry.Leaving()
+	})
 }

@@ -41,8 +41,8 @@ func (f *File) awaitLeave(ctx context.Context, site string, bytes int64) error {
 	if l.site != site {
 		l.site, l.bytes = site, 0
 	}
-	if l.bytes < bytes {
-		more := min(l.wanted.Load(), wire.MaxCrossing) - l.bytes
+	for l.bytes < bytes {
+		more := min(l.wanted.Load()-l.bytes, wire.MaxCrossing)
 		answer, err := f.service.cross(ctx, wire.Crossing{Key: f.key, Site: site, Bytes: more})
 		if err != nil {
 			return err

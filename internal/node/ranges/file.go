@@ -31,6 +31,8 @@ var (
 	ErrNoHolder = errors.New("no other machine can supply the file")
 	// ErrHolderAway is an ErrNoHolder that may pass.
 	ErrHolderAway = fmt.Errorf("%w now", ErrNoHolder)
+	// ErrComing is an ErrNoHolder for a file that some member is fetching.
+	ErrComing = fmt.Errorf("%w until one has finished fetching it", ErrNoHolder)
 
 	errForeign = errors.New("its copy is private elsewhere")
 )
@@ -90,6 +92,24 @@ func (f *File) Digest() manifest.Hash { return f.digest }
 
 // ask puts a question to one holder after another, until check accepts a reply. Bytes is how much of the file that carries.
 func (f *File) ask(ctx context.Context, q question, bytes int64, check func(*peer, reply) error) (reply, error) {
+	return f.tryHolders(ctx, func(holders []wire.Addr, site string, patience time.Duration) (wire.Addr, reply) {
+		if err := f.awaitLeave(ctx, site, bytes); err != nil {
+			return wire.Addr{}, reply{err: err}
+		}
+		p := f.service.choose(holders, site)
+		r := f.service.call(ctx, p, patience, q)
+		if r.err == nil {
+			r.err = check(p, r)
+		}
+		return p.addr, r
+	})
+}
+
+// attempt asks one of some holders, and returns which. That is the zero address if it has failed before it could ask any.
+type attempt func(holders []wire.Addr, site string, patience time.Duration) (wire.Addr, reply)
+
+// tryHolders repeats an attempt with fewer and fewer holders, until it succeeds.
+func (f *File) tryHolders(ctx context.Context, try attempt) (reply, error) {
 	var useless []wire.Addr
 	why := errors.New("not all machines have said what they hold")
 	for round := range rounds {
@@ -101,32 +121,28 @@ func (f *File) ask(ctx context.Context, q question, bytes int64, check func(*pee
 		holders := f.usable(useless)
 		left := holders.Addrs
 		if len(left) == 0 && !holders.Unsure && (round > 0 || f.layer == nil) {
+			if holders.Coming {
+				return reply{}, ErrComing
+			}
 			return reply{}, ErrNoHolder
 		}
 		for len(left) > 0 {
-			if err := f.awaitLeave(ctx, holders.Site, bytes); err != nil {
-				return reply{}, err
-			}
-			p := f.service.choose(left, holders.Site)
-			r := f.service.call(ctx, p, firstPatience<<round, q)
-			if r.err == nil {
-				r.err = check(p, r)
-			}
+			holder, r := try(left, holders.Site, firstPatience<<round)
 			if r.err == nil {
 				return r, nil
 			}
-			r.data.Release()
+			r.release()
 			switch {
-			case ctx.Err() != nil, errors.Is(r.err, ErrNoHolder):
+			case !holder.IsValid(), ctx.Err() != nil, errors.Is(r.err, ErrNoHolder):
 				return reply{}, r.err
 			case errors.Is(r.err, errForeign):
 				return reply{}, ErrNoHolder
 			case errors.Is(r.err, errRefused), errors.Is(r.err, errWrong):
-				useless = append(useless, p.addr)
+				useless = append(useless, holder)
 			}
-			why = fmt.Errorf("%s had it, but %w", p.addr, r.err)
-			left = without(left, p.addr)
-			f.drop(p.addr)
+			why = fmt.Errorf("%s had it, but %w", holder, r.err)
+			left = without(left, holder)
+			f.drop(holder)
 		}
 	}
 	return reply{}, fmt.Errorf("%w: %w", ErrHolderAway, why)

@@ -5,7 +5,10 @@
 // the blocks that it needs, and check each (read.go). That happens on links of their own (peer.go), so it never waits
 // for the swarm's upload slots. serve.go is the holder's side. Bytes from another site need the coordinator's leave (crossing.go).
 //
-// Readers pass nothing on to each other, so demand.go says when the whole file should be fetched through the swarm instead.
+// Readers of blocks pass nothing on to each other, so demand.go says when the whole file should be fetched through the swarm instead.
+//
+// A stream reads whole pieces into the machine's window (pieces.go, lanes.go). The machines that stream one release sit in rows (seat.go),
+// and serve each other from their windows (relay.go).
 package ranges
 
 import (
@@ -19,6 +22,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/node/window"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -31,6 +35,8 @@ const idleLife = 30 * time.Second
 type Config struct {
 	Self  wire.Addr
 	Store *storage.Store
+	// Window has the pieces that streams read.
+	Window *window.Window
 	// Dial opens a link to a machine. The site is empty for this one.
 	Dial  func(holder wire.Addr, site string) wire.Link
 	Calls *call.Calls
@@ -58,20 +64,28 @@ type Service struct {
 	crowds   crowds
 	demands  demands
 	searches singleflight.Group
+	relays   relays
+	seats    seats
 
 	mu     sync.Mutex // guards what follows, and the fields of each peer
 	peers  map[wire.Addr]*peer
 	lastID uint32
+	// tickets are the requests for whole pieces that wait to be sent, in their order.
+	tickets []*ticket
+	// delivered counts the whole pieces that have come, and usual is how long one takes from its request.
+	delivered int
+	usual     time.Duration
 }
 
 // New returns a service that works until ctx ends. The caller must then call Wait.
 func New(ctx context.Context, cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.NumCPU())),
-		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, demands: newDemands(),
+		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, demands: newDemands(), relays: newRelays(),
 	}
 	s.verified, s.hashed = newLeafCache(s.work), newLeafCache(s.work)
 	loop.Every(ctx, idleLife, s.closeIdle)
+	loop.Every(ctx, window.Life, s.relays.files.DeleteExpired)
 	return s
 }
 
@@ -102,6 +116,8 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 		s.answer(link, m.ID, reply{crowded: m.Crowded})
 	case *wire.Refuse:
 		s.answer(link, m.ID, reply{err: errRefused})
+	case *wire.Fetching:
+		s.answer(link, 0, reply{}) // No call has that ID, so it only shows that the peer is alive.
 	default:
 		s.serve(link, m)
 	}

@@ -13,10 +13,10 @@ import (
 const (
 	// partLength is the most that one request asks for. It divides the length of every piece.
 	partLength = manifest.MinPieceLength
-	// window is how many parts one reader has under way. All but its first count toward maxAhead, so slow clients can cost
+	// partsAhead is how many parts one reader has under way. All but its first count toward maxAhead, so slow clients can cost
 	// the others speed, but never stop them.
-	window   = 32
-	maxAhead = 128
+	partsAhead = 32
+	maxAhead   = 128
 )
 
 // part is some blocks on their way from a holder. It lies within one multiple of partLength and the next.
@@ -66,11 +66,11 @@ type reader struct {
 // askAhead starts as many parts as it may.
 func (r *reader) askAhead(ctx context.Context) {
 	layout := r.key.Layout()
-	for r.next < r.end && len(r.parts) < window && (len(r.parts) == 0 || r.service.ahead.TryAcquire(1)) {
+	for r.next < r.end && len(r.parts) < partsAhead && (len(r.parts) == 0 || r.service.ahead.TryAcquire(1)) {
 		p := &part{start: r.next, end: min(roundUp(r.next+1, partLength), r.end), ready: make(chan struct{})}
 		piece := int(p.start / layout.PieceLength)
 		r.leaves(piece)
-		if layout.Offset(piece+1) < r.end { // A holder takes longer to hash a large piece than to send the window.
+		if layout.Offset(piece+1) < r.end { // A holder takes longer to hash a large piece than to send those parts.
 			r.leaves(piece + 1)
 		}
 		r.parts, r.next = append(r.parts, p), p.end

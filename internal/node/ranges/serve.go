@@ -19,19 +19,28 @@ func (s *Service) serve(link wire.Link, m wire.Message) {
 		s.serveSlowly(link, m.ID, func() (*wire.Hashes, error) { return s.layer(m) })
 	case *wire.LeafRequest:
 		s.serveSlowly(link, m.ID, func() (*wire.Hashes, error) {
-			hash := func() ([]manifest.Hash, error) { return stored{s, m.Key}.hash(m.Index) }
+			hash := func() ([]manifest.Hash, error) { return stored{Service: s, key: m.Key}.hash(m.Index) }
 			leaves, err := s.hashed.start(pieceName{key: m.Key, index: m.Index}, hash).await(s.ctx)
 			return &wire.Hashes{ID: m.ID, Hashes: leaves}, err
 		})
 	case *wire.Request:
+		if m.Relay {
+			s.relay(link, m)
+			return
+		}
 		s.crowds.hear(link, m.Key)
-		piece := &wire.Piece{ID: m.ID, Key: m.Key, Index: m.Index, Offset: m.Offset, End: m.End}
-		transport.Upload(link, piece, stored{s, m.Key}, transport.Coder{})
+		upload(link, m, stored{s, m.Key, m.Midstates})
+	case *wire.Cancel:
+		transport.Cancel(link, m.ID)
 	case *wire.Demand:
 		link.Send(&wire.DemandReply{ID: m.ID, Crowded: s.crowds.add(link, m)})
 	case *wire.Complaint:
 		s.check(m.Key, m.Index)
 	}
+}
+
+func upload(link wire.Link, m *wire.Request, from transport.Source) {
+	transport.Upload(link, &wire.Piece{ID: m.ID, Key: m.Key, Index: m.Index, Offset: m.Offset, End: m.End}, from, transport.Coder{})
 }
 
 // serveSlowly answers a question that needs the disk. The link is not read while too many of those are under way.
@@ -50,6 +59,10 @@ func (s *Service) serveSlowly(link wire.Link, id uint32, answer func() (*wire.Ha
 }
 
 func (s *Service) layer(m *wire.LayerRequest) (*wire.Hashes, error) {
+	if m.Starts {
+		starts, err := s.cfg.Store.PeekStarts(m.Key)
+		return &wire.Hashes{ID: m.ID, Hashes: starts}, err
+	}
 	file, err := s.cfg.Store.Excerpt(m.Key)
 	if err != nil {
 		return nil, err
@@ -89,6 +102,8 @@ func (s *Service) check(key source.Key, piece int) {
 type stored struct {
 	*Service
 	key source.Key
+	// withMidstates is set if the reader has a use for them.
+	withMidstates bool
 }
 
 func (f stored) ReadChunk(offset, length int64) (chunk.Buffer, error) {
@@ -101,7 +116,12 @@ func (f stored) ReadChunk(offset, length int64) (chunk.Buffer, error) {
 	return data, nil
 }
 
-func (stored) Midstates(int) []byte { return nil }
+func (f stored) Midstates(piece int) []byte {
+	if !f.withMidstates {
+		return nil
+	}
+	return f.cfg.Store.PeekMidstates(f.key, piece)
+}
 
 // hash returns the leaves of a piece, as the disk has it now.
 func (f stored) hash(piece int) (leaves []manifest.Hash, _ error) {

@@ -1,0 +1,210 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/ranges"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+)
+
+// maxRepairs bounds how many times one handle has its stored file repaired.
+const maxRepairs = 3
+
+// File is the handle to one file of a release. Its methods are safe for concurrent use.
+type File struct {
+	release *Release
+	entry   source.Entry
+	ctx     context.Context // It ends when the handle or its release is closed.
+	cancel  context.CancelFunc
+
+	mu sync.Mutex // guards what follows
+	// At most one of loan and search is set.
+	loan   *loan
+	search *search
+	// root is that of the first loan. Every later one must have the same, or a reader could get a mixture.
+	root manifest.Hash
+	// repairs counts the loans whose stored copy was bad, and damaged is set until the last of those copies has been verified.
+	repairs int
+	damaged bool
+}
+
+// search is one attempt to find a source for a file.
+type search struct {
+	done chan struct{} // closed once the file has a loan, or err is set
+	err  error
+}
+
+// File returns a new handle to one of the listing's files. Nothing is fetched until it is read or prepared.
+func (r *Release) File(e source.Entry) *File {
+	f := &File{release: r, entry: e}
+	f.ctx, f.cancel = context.WithCancel(r.ctx)
+	return f
+}
+
+// Close lets the file be evicted, and ends its fetches.
+func (f *File) Close() {
+	f.cancel()
+	f.release.plan.Forget(f.entry.Key)
+}
+
+// Root returns the root of the piece hashes that reads are checked against, once the file has a source.
+func (f *File) Root() manifest.Hash {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.root
+}
+
+// Expect says that the bytes from start up to end will be read, after all those that the release expects already. They are then
+// fetched ahead of the reader. It is a hint, and does nothing until the file has a source.
+func (f *File) Expect(start, end int64) {
+	f.mu.Lock()
+	l := f.loan
+	f.mu.Unlock()
+	if l != nil && l.remote != nil {
+		for piece, span := range spans(f.entry.Key.Layout(), start, end) {
+			f.release.plan.Expect(l.remote, piece, span.end-span.start)
+		}
+	}
+}
+
+// ReadAt is [io.ReaderAt.ReadAt], with a context.
+func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {
+	size := f.entry.Key.Size
+	n, err := f.Copy(ctx, bytes.NewBuffer(p[:0]), min(offset, size), min(offset+int64(len(p)), size))
+	if err == nil && int(n) < len(p) {
+		err = io.EOF
+	}
+	return int(n), err
+}
+
+// Copy writes the bytes from start up to end, which must lie in the file, and returns how many it wrote. No byte is written before it
+// has been checked, or after the caller has lost access. W must not keep or change what it is given.
+func (f *File) Copy(ctx context.Context, w io.Writer, start, end int64) (int64, error) {
+	at := start
+	for at < end {
+		l, err := f.borrow(ctx)
+		if err != nil {
+			return at - start, f.explain(err)
+		}
+		n, err := l.copy(ctx, f.release.plan, w, at, end)
+		l.users.Done()
+		if at += n; err != nil && !f.replace(l, err) {
+			return at - start, f.explain(err)
+		}
+	}
+	return at - start, nil
+}
+
+// CheckDigest is for a caller that reads all of the file, and must not finish before it has returned. Most digests are checked by
+// the reads themselves, or when the file was sealed here. For the rest, it hashes the file in order, in step with the caller.
+func (f *File) CheckDigest(ctx context.Context) error {
+	for {
+		l, err := f.borrow(ctx)
+		if err != nil {
+			return f.explain(err)
+		}
+		err = l.checkDigest(ctx)
+		if l.users.Done(); err == nil || !f.replace(l, err) {
+			return f.explain(err)
+		}
+	}
+}
+
+// explain names the file in an error, unless that comes from the end of the release.
+func (f *File) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return cmp.Or(context.Cause(f.release.ctx), fmt.Errorf("%s: %w", f.entry.Path, err))
+}
+
+// borrow returns the file's source, once there is one. The caller must call Done on its users.
+func (f *File) borrow(ctx context.Context) (*loan, error) {
+	for f.ctx.Err() == nil {
+		f.mu.Lock()
+		if l := f.loan; l != nil {
+			l.users.Add(1)
+			f.mu.Unlock()
+			return l, nil
+		}
+		s, isNew := f.beginSearch()
+		f.mu.Unlock()
+		if isNew {
+			f.release.workers.Go(func() { f.release.find([]*File{f}, func(*File) {}) })
+		}
+		select {
+		case <-s.done:
+			if s.err != nil {
+				return nil, s.err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, f.ctx.Err()
+}
+
+// beginSearch returns the search that is under way, or a new one that the caller must carry out. The caller holds the lock.
+func (f *File) beginSearch() (_ *search, isNew bool) {
+	if isNew = f.search == nil; isNew {
+		f.search = &search{done: make(chan struct{})}
+	}
+	return f.search, isNew
+}
+
+// endSearch gives the file a loan, or fails the reads that wait for one.
+func (f *File) endSearch(l *loan, err error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err == nil && !f.root.IsZero() && f.root != l.root {
+		err = ranges.ErrFalseHolder
+	}
+	if f.search.err = err; err == nil {
+		f.loan, f.root = l, l.root
+	}
+	close(f.search.done)
+	f.search = nil
+	return err
+}
+
+// replace ends a loan if its read has failed for a reason that another source could cure, and reports whether it has.
+func (f *File) replace(l *loan, err error) bool {
+	_, bad := errors.AsType[*storage.BadPieceError](err)
+	if !bad && !errors.Is(err, storage.ErrChanged) && !errors.Is(err, ranges.ErrNoHolder) {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.loan == l {
+		f.loan = nil
+		close(l.ended)
+		if l.remote == nil {
+			f.repairs, f.damaged = f.repairs+1, true
+		}
+	}
+	return true
+}
+
+// repair has a stored copy verified, if a read has found it bad.
+func (f *File) repair() error {
+	f.mu.Lock()
+	repairs, damaged := f.repairs, f.damaged
+	f.damaged = false
+	f.mu.Unlock()
+	if repairs > maxRepairs {
+		return errcode.New(errcode.Disk, "the node's copy keeps going bad; check its disk, and what else writes to it")
+	}
+	if damaged {
+		f.release.Host.Verify(f.ctx, f.entry.Key)
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+// Package files gives a caller checked reads of a release's files, whether or not this machine stores them.
+//
+// A [Release] is one caller's access to a listing, and a [File] is the handle to one file. The handle chooses its source (source.go):
+//
+//  1. the store, if the file is sealed here;
+//  2. the machines that have sealed the file, through the memory window, with nothing written to the disk;
+//  3. an ordinary fetch into the store, if no machine has sealed the file yet.
+//
+// It changes the source when one fails. A read is answered in full with verified bytes, or waits, or fails. It is never short.
+package files
+
+import (
+	"cmp"
+	"context"
+	"hash/fnv"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
+	"github.com/kettle-swarm/kettle/internal/node/ranges"
+	"github.com/kettle-swarm/kettle/internal/node/window"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// Host is the part of the node that fetches files into the store, and keeps them there.
+type Host interface {
+	// Fetch stores some files in about their order, and calls sealed for each. The calls may overlap. A file stays until its call
+	// returns, and may then make room for later ones.
+	Fetch(ctx context.Context, r Request, entries []source.Entry, update func(status.File), sealed func(source.Entry, storage.Record) error) error
+	// Reserve keeps some files from being evicted until release is called.
+	Reserve(entries []source.Entry) (release func())
+	// Verify checks a stored file that has a bad piece, and drops what is bad.
+	Verify(context.Context, source.Key)
+}
+
+// Service opens releases.
+type Service struct {
+	Host     Host
+	Store    *storage.Store
+	Listings *listings.Service
+	Ranges   *ranges.Service
+	Window   *window.Window
+}
+
+// Request names a release, and who wants to read it.
+type Request struct {
+	Target source.Target
+	// Listing is what Resolve has given the token.
+	Listing source.Listing
+	Token   string
+	// User tells the machine's users apart. The ranks of one job keep in step, and only those of one user count as such.
+	User any
+	// Waiting is told why a read waits. Calls may overlap.
+	Waiting func(reason string)
+}
+
+// Release is one caller's access to the files of a listing. Its methods are safe for concurrent use.
+type Release struct {
+	*Service
+	request Request
+	// ctx ends when the release is closed, or with the refusal as its cause when the origin takes the caller's access away.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	permit     *listings.Permit
+	permitTurn *semaphore.Weighted // A permit serves one goroutine at a time.
+
+	// listedID is the identifier of the listing's roots, or zero. It is set only if the target is an identifier.
+	listedID manifest.Hash
+	crowd    uint64
+	plan     *window.Plan
+	// seat is taken when the first file is read from other machines.
+	seat     *ranges.Seat
+	takeSeat sync.Once
+}
+
+// companions is the group of a plan.
+type companions struct {
+	user  any
+	crowd uint64
+}
+
+// Open returns once the caller's access is current. The release lasts until ctx ends, and the caller must close it.
+func (s *Service) Open(ctx context.Context, request Request) (*Release, error) {
+	r := &Release{Service: s, request: request, permitTurn: semaphore.NewWeighted(1), crowd: crowdOf(request.Listing)}
+	r.permit = s.Listings.NewPermit(request.Target, request.Listing, request.Token)
+	allowed, err := r.permit.Begin(ctx, request.Waiting)
+	if err != nil {
+		return nil, err
+	}
+	if !request.Target.ID.IsZero() {
+		r.listedID, _ = request.Listing.ReleaseID() // Each file is then refused, unless it has the identifier by itself.
+	}
+	r.ctx, r.cancel = context.WithCancel(allowed)
+	r.plan = s.Window.NewPlan(companions{request.User, r.crowd})
+	return r, nil
+}
+
+// crowdOf returns a number that is the same on every machine that lists the same files.
+func crowdOf(l source.Listing) uint64 {
+	sum := fnv.New64a()
+	for _, e := range l.Files {
+		_, _ = sum.Write(e.Key.Digest[:])
+	}
+	return sum.Sum64()
+}
+
+// Context ends when the release does. If the caller has lost access, the refusal is its cause.
+func (r *Release) Context() context.Context { return r.ctx }
+
+// Close ends the release and all its files. No read may be under way.
+func (r *Release) Close() {
+	r.cancel()
+	r.workers.Wait()
+	r.plan.Close()
+	r.permit.Close()
+	if r.seat != nil {
+		r.seat.Leave()
+	}
+}
+
+// withPermit runs a check of the caller's access. Once that has ended, it returns the refusal.
+func (r *Release) withPermit(ctx context.Context, check func(*listings.Permit) error) error {
+	if err := r.permitTurn.Acquire(ctx, 1); err != nil {
+		return cmp.Or(context.Cause(r.ctx), err)
+	}
+	defer r.permitTurn.Release(1)
+	err := check(r.permit)
+	return cmp.Or(context.Cause(r.ctx), err)
+}
+
+// confirm returns nil if the caller may be given bytes now.
+func (r *Release) confirm(ctx context.Context) error {
+	return r.withPermit(ctx, func(p *listings.Permit) error { return p.Confirm(ctx, r.request.Waiting) })
+}
+
+// checkIdentifier makes sure, if the target is an identifier, that content with some digest and root belongs to it. The listing came
+// from a peer, and cannot be trusted.
+func (r *Release) checkIdentifier(e source.Entry, digest, root manifest.Hash) error {
+	id := r.request.Target.ID
+	alone := len(r.request.Listing.Files) == 1 && manifest.FileID(e.Key.Size, digest, root) == id
+	listed := r.listedID == id && (root == e.Root || e.Key.Size == 0)
+	if id.IsZero() || alone || listed {
+		return nil
+	}
+	return errcode.New(errcode.Corrupt, "a peer listed it under %s, which it is no part of; use a name instead, and look for a faulty node", id)
+}

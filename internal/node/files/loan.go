@@ -1,0 +1,141 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"iter"
+	"sync"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/ranges"
+	"github.com/kettle-swarm/kettle/internal/node/window"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+)
+
+// maxBlockRead is the longest read that takes only its own blocks from a holder, if nothing else of its piece is expected. A model's
+// headers then cost little, however large its pieces are.
+const maxBlockRead = 128 << 10
+
+// loan is one source of a file: this machine's store, or other machines.
+type loan struct {
+	file *File
+	root manifest.Hash
+	// remote is nil for the store. Proven is set if the file's piece hashes follow from an identifier, and so need no digest.
+	remote *ranges.Pieces
+	proven bool
+	// The stored file is opened by the first read, since a release may have more files than a caller may have descriptors.
+	opening sync.Once
+	excerpt storage.Excerpt
+	problem error
+
+	// ended is closed when a read gives the loan up. Users counts the reads under way, and grows only while the file has the loan.
+	ended chan struct{}
+	users sync.WaitGroup
+}
+
+func newLoan(f *File, root manifest.Hash) *loan {
+	return &loan{file: f, root: root, ended: make(chan struct{})}
+}
+
+// await returns once the loan has ended or its file is closed, and the last read has returned.
+func (l *loan) await() {
+	select {
+	case <-l.ended:
+	case <-l.file.ctx.Done():
+	}
+	l.file.mu.Lock()
+	if l.file.loan == l {
+		l.file.loan = nil
+	}
+	l.file.mu.Unlock()
+	l.users.Wait()
+	l.excerpt.Close()
+}
+
+// span is some bytes of one piece, counted from the start of the file.
+type span struct{ start, end int64 }
+
+// spans divides the bytes from start up to end among their pieces.
+func spans(layout manifest.Layout, start, end int64) iter.Seq2[int, span] {
+	return func(yield func(int, span) bool) {
+		for piece := int(start / layout.PieceLength); start < end; piece++ {
+			s := span{start, min(end, layout.Offset(piece+1))}
+			if start = s.end; !yield(piece, s) {
+				return
+			}
+		}
+	}
+}
+
+// copy is [File.Copy] for one source.
+func (l *loan) copy(ctx context.Context, plan *window.Plan, w io.Writer, start, end int64) (sent int64, _ error) {
+	for piece, s := range spans(l.file.entry.Key.Layout(), start, end) {
+		n, err := l.copySpan(ctx, plan, w, piece, s)
+		if sent += n; err != nil {
+			return sent, err
+		}
+	}
+	return sent, nil
+}
+
+func (l *loan) copySpan(ctx context.Context, plan *window.Plan, w io.Writer, index int, s span) (int64, error) {
+	r, layout := l.file.release, l.file.entry.Key.Layout()
+	if l.remote == nil {
+		l.opening.Do(l.openStored)
+		if l.problem != nil {
+			return 0, l.problem
+		} else if err := r.confirm(ctx); err != nil {
+			return 0, err
+		}
+		return l.excerpt.Copy(w, s.start, s.end)
+	}
+	// A read that reaches the end of a piece takes all of the piece. So whoever reads a whole file has checked every link to its digest.
+	first, name := layout.Offset(index), l.remote.Name(index)
+	if s.end-s.start <= maxBlockRead && s.end < first+layout.Length(index) && !plan.Expects(name) && !r.Window.Has(name) {
+		return l.remote.File.Copy(w, s.start, s.end, func(ready <-chan struct{}) error {
+			select {
+			case <-ready:
+			case <-ctx.Done():
+			}
+			return r.confirm(ctx)
+		})
+	}
+	piece, err := plan.Read(ctx, l.remote, index, s.end-s.start)
+	if err != nil {
+		return 0, err
+	}
+	defer piece.Release()
+	if err := r.confirm(ctx); err != nil {
+		return 0, err
+	}
+	return piece.Copy(w, s.start-first, s.end-first)
+}
+
+func (l *loan) openStored() {
+	l.excerpt, l.problem = l.file.release.Store.Excerpt(l.file.entry.Key)
+	if l.problem == nil && manifest.Root(l.excerpt.Layout, l.excerpt.Layer) != l.root { // A repair has changed it since.
+		l.problem = storage.ErrChanged
+	}
+}
+
+// checkDigest is [File.CheckDigest] for one source.
+func (l *loan) checkDigest(ctx context.Context) error {
+	r, key := l.file.release, l.file.entry.Key
+	if l.remote == nil || l.proven || key.Kind == source.SHA256 {
+		return nil
+	}
+	plan := r.Window.NewPlan(companions{r.request.User, r.crowd})
+	defer plan.Close()
+	for piece, s := range spans(key.Layout(), 0, key.Size) {
+		plan.Expect(l.remote, piece, s.end-s.start)
+	}
+	sum := key.Hash()
+	if _, err := l.copy(ctx, plan, sum, 0, key.Size); err != nil {
+		return err
+	} else if !bytes.HasPrefix(key.Digest[:], sum.Sum(nil)) {
+		return ranges.ErrFalseHolder
+	}
+	return nil
+}
