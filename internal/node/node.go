@@ -89,7 +89,7 @@ type Config struct {
 	UploadRate, DownloadRate, OriginRate int64
 	// HelperCache is how many bytes of memory the node offers for fetching what only others want.
 	HelperCache int64
-	// Memory is how many bytes of verified pieces the node keeps for streams. Zero means DefaultMemory.
+	// Memory is how many bytes of verified pieces the node keeps for streams. With zero, it keeps one piece at a time.
 	Memory int64
 	// NoLending keeps the node, and its site while it coordinates, from fetching for other sites.
 	NoLending bool

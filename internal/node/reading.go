@@ -16,12 +16,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// DefaultMemory lets a stream keep 48 pieces of a 5 GB shard on their way, which is enough for a full row of machines to feed each other.
-const DefaultMemory = 1 << 30
-
 // openReading makes the parts by which callers read files that need not be stored here.
 func (n *Node) openReading() {
-	host, memory := filesHost{n}, window.New(n.loop.Context(), cmp.Or(n.cfg.Memory, DefaultMemory))
+	host, memory := filesHost{n}, window.New(n.loop.Context(), n.cfg.Memory)
 	n.ranges = ranges.New(n.loop.Context(), ranges.Config{
 		Self: n.cfg.Listen, Store: n.store, Window: memory, Owns: n.listings.Owns,
 		Dial: func(holder wire.Addr, site string) wire.Link {

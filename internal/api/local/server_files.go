@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/files"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -77,7 +78,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	defer release()
 	x.tellListing(ctx, &Resolved{x.withRoots(listing), remembered})
 	r, err := x.next(ctx)
-	closeIfAny(r.file)
+	defer closeIfAny(r.file)
 	if err != nil {
 		return err
 	}
@@ -94,6 +95,9 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	placed, err := chosen(r.Copies, listing)
 	if err := errors.Join(err, checkChoice(slices.Concat(want, have))); err != nil {
 		return err
+	}
+	if r.Stream != nil {
+		return x.stream(ctx, files.Request{Target: target, Listing: listing, Token: token}, want, r.file)
 	}
 	makeRoom := func(copies []source.Entry) error {
 		if !records {

@@ -68,7 +68,7 @@ func TestFlagsBeatVariablesBeatTheFile(t *testing.T) {
 		Data: "/file", Site: "flag", Rack: "variable", KeyFile: "/key", Hub: "http://mirror",
 		Join: []string{"a:1", "b:1", "c:1"}, Remotes: []string{"east=e:1,e:2", "west=w:1"},
 		WANRate: 100 << 20, DeadAfter: 90 * time.Second, SplitWait: Forever, GiveUpAfter: Forever, Spot: true,
-		LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache, AccessGrace: 24 * time.Hour,
+		LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache, Memory: DefaultMemory, AccessGrace: 24 * time.Hour,
 	}
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)
@@ -111,7 +111,7 @@ func TestSettingsWorkAsPeopleTypeThem(t *testing.T) {
 		Data: "/home/ana/kettle", KeyFile: "/home/ana/fleet.key", Site: "paris", Labels: []string{"a=b", "c=d"},
 		Join: []string{"a:1", "b:1"}, Remotes: []string{"east=e:1,e:2", "west=w:1"},
 		KeepFree: Space{Percent: 15}, Quota: 1500e9, GiveUpAfter: Patience(24 * time.Hour), AccessGrace: 7 * 24 * time.Hour,
-		Hub: DefaultHub, LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache,
+		Hub: DefaultHub, LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache, Memory: DefaultMemory,
 	}
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)

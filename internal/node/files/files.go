@@ -78,6 +78,8 @@ type Release struct {
 	// seat is taken when the first file is read from other machines.
 	seat     *ranges.Seat
 	takeSeat sync.Once
+	// saveListing has the node remember the listing, for an outage of the origin.
+	saveListing sync.Once
 }
 
 // companions is the group of a plan.

@@ -97,9 +97,10 @@ func (l *loan) copySpan(ctx context.Context, plan *window.Plan, w io.Writer, ind
 		return l.remote.File.Copy(w, s.start, s.end, func(ready <-chan struct{}) error {
 			select {
 			case <-ready:
+				return r.confirm(ctx)
 			case <-ctx.Done():
+				return ctx.Err()
 			}
-			return r.confirm(ctx)
 		})
 	}
 	piece, err := plan.Read(ctx, l.remote, index, s.end-s.start)

@@ -174,7 +174,7 @@ func (r *Release) lendRemote(f *File) error {
 	err = r.withPermit(f.ctx, func(p *listings.Permit) error {
 		err := p.Confirm(f.ctx, r.request.Waiting)
 		if err == nil {
-			p.SaveChosen(f.ctx, []source.Entry{e})
+			r.saveListing.Do(func() { p.SaveChosen(f.ctx, []source.Entry{e}) })
 		}
 		return err
 	})

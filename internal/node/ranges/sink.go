@@ -57,7 +57,7 @@ func (k *sink) Write(data chunk.Buffer) {
 }
 
 // Decode does nothing, since no coding is offered on these links. The bytes then fail their check.
-func (*sink) Decode(_, _ []byte) {}
+func (*sink) Decode(_, _ []byte, _ int64) {}
 
 func (k *sink) Commit() {
 	switch {
