@@ -24,7 +24,7 @@ func (n *Node) openReading() {
 		Dial: func(holder wire.Addr, site string) wire.Link {
 			return n.transport.Dial(holder, cmp.Or(site, n.cfg.Site), wire.ForRanges)
 		},
-		Calls: n.calls, Verify: host.Verify,
+		Calls: n.calls, Verify: host.Verify, Serving: n.newPulse(),
 		Counted: func(bytes int64, remote bool) {
 			received := status.Bytes{Site: bytes}
 			if remote {
@@ -38,6 +38,7 @@ func (n *Node) openReading() {
 
 // OpenRelease is [files.Service.Open].
 func (n *Node) OpenRelease(ctx context.Context, r files.Request) (*files.Release, error) {
+	n.rush(0, int64(effortOf(r.Listing.Files)))
 	return n.files.Open(ctx, r)
 }
 

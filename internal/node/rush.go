@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/node/loop"
@@ -15,12 +16,24 @@ const (
 	fileEffort = 256 << 10
 	// A check waits gatherPause for each GiB, up to maxGather. The commands of jobs that start together come that far apart.
 	gatherPause, maxGather = 8 * time.Millisecond, 25 * time.Millisecond
+	// pulsePause spaces the turns that the loop takes for work that it does not see.
+	pulsePause = 2 * time.Millisecond
 )
 
 // rush calls [Config.Rush] if so many files and bytes are worth it.
 func (n *Node) rush(files int, bytes int64) {
 	if n.cfg.Rush != nil && int64(files)*fileEffort+bytes >= minRush {
 		n.loop.Post(func() { n.cfg.Rush(time.Now()) })
+	}
+}
+
+// newPulse returns a function that has the loop take a turn, and so call [Config.Pulse], unless one is due already.
+func (n *Node) newPulse() func() {
+	var due atomic.Bool
+	return func() {
+		if due.CompareAndSwap(false, true) {
+			n.loop.Post(func() { time.AfterFunc(pulsePause, func() { due.Store(false) }) })
+		}
 	}
 }
 

@@ -66,7 +66,8 @@ class Memory:
         A memoryview would not do: an array that is made from one does not keep it.
         """
         buffer = (ctypes.c_char * size).from_buffer(self._map, start)
-        weakref.finalize(buffer, self._drop, start, size, _forks).atexit = False
+        drop = weakref.finalize(buffer, self._drop, start, size, _forks)
+        drop.atexit = False  # type: ignore[misc]  # Other threads may use it until then.
         return buffer
 
     def is_unused(self) -> bool:

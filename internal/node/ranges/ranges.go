@@ -44,6 +44,8 @@ type Config struct {
 	Owns func(source.Owner, source.Key) bool
 	// Verify checks a stored file that has a bad piece, and tells the site.
 	Verify func(context.Context, source.Key)
+	// Serving is called for each request for bytes, since the node's loop does not see that load. It must not block.
+	Serving func()
 	// Counted is told of the bytes that have been received and verified. It must not block.
 	Counted func(bytes int64, remote bool)
 }

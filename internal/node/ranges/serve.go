@@ -24,7 +24,7 @@ func (s *Service) serve(link wire.Link, m wire.Message) {
 			return &wire.Hashes{ID: m.ID, Hashes: leaves}, err
 		})
 	case *wire.Request:
-		if m.Relay {
+		if s.cfg.Serving(); m.Relay {
 			s.relay(link, m)
 			return
 		}
