@@ -148,7 +148,7 @@ func TestDiscoverGivesAFewSteadyContactsAndStartsNoSecondSite(t *testing.T) {
 	}
 	resolve := func(join []string, discover string) (Addresses, error) {
 		s := Settings{Data: t.TempDir(), Site: "a", KeyFile: "key", Hub: "http://hub", Listen: "10.0.0.1:7", Join: join, Discover: []string{discover}}
-		s.LogLevel, s.LogFormat = "info", "text"
+		s.LogLevel, s.LogFormat, s.Memory = "info", "text", DefaultMemory
 		return s.Daemon(t.Context(), dns)
 	}
 	before, err := resolve([]string{"gone:7"}, "all:7")
