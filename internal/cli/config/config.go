@@ -90,8 +90,10 @@ type Settings struct {
 const DefaultHelperCache = 512 << 20
 
 // DefaultMemory keeps 48 pieces of a 5 GB shard on their way to a stream, which is enough for a row of machines to feed each other.
-// MinMemory holds four of the largest pieces.
-const DefaultMemory, MinMemory = 1 << 30, 64 << 20
+const DefaultMemory = 1 << 30
+
+// minMemory holds four of the largest pieces.
+const minMemory = 64 << 20
 
 const (
 	fileFlag = "config"

@@ -134,7 +134,7 @@ func (s Settings) checkPlain() error {
 		checkUnit("--wan-rate", int64(s.WANRate), "100MiB or 1Gbit"),
 		checkUnit("--origin-rate", int64(s.OriginRate), "250MB or 2Gbit"),
 	)
-	if s.Memory < MinMemory {
+	if s.Memory < minMemory {
 		errs = append(errs, errors.New("--memory must be at least 64MiB; give a size such as 8GiB"))
 	}
 	if s.BootstrapExpect < 0 {

@@ -52,7 +52,7 @@ func (f *File) Pieces(ctx context.Context, seat *Seat, proven bool) (*Pieces, er
 		if err != nil {
 			return nil, err
 		}
-		if p.states = append(r.hashes, f.digest); f.key.Kind == source.SHA256 {
+		if p.states = slices.Concat(r.hashes, []manifest.Hash{f.digest}); f.key.Kind == source.SHA256 {
 			p.states[len(f.layer)] = f.key.Digest
 		}
 	}
