@@ -1,4 +1,4 @@
-"""Pull, publish and watch model weights with Kettle.
+"""Pull, stream, publish and watch model weights with Kettle.
 
 Each function runs the `kettle` command, which must be on PATH and finds its daemon
 as usual, such as by KETTLE_DATA. What the command reports goes to `sys.stderr`.
@@ -13,8 +13,18 @@ from os import PathLike, fspath
 from pathlib import Path
 
 from kettle._command import KettleError, flags, output, running
+from kettle._release import Release, open
 
-__all__ = ["KettleError", "Version", "hold", "publish", "pull", "watch"]
+__all__ = [
+    "KettleError",
+    "Release",
+    "Version",
+    "hold",
+    "open",
+    "publish",
+    "pull",
+    "watch",
+]
 
 Globs = str | Iterable[str]
 

@@ -6,7 +6,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import IO
 
@@ -30,7 +30,8 @@ class Command:
     """A running command. It passes on what that reports, and keeps its last error."""
 
     def __init__(self, process: "subprocess.Popen[str]") -> None:
-        assert process.stdout and process.stderr
+        assert process.stdin and process.stdout and process.stderr
+        self.stdin: IO[str] = process.stdin
         self.stdout: IO[str] = process.stdout
         self._process = process
         self._parent = os.getpid()
@@ -90,7 +91,9 @@ class Command:
 
 
 @contextmanager
-def running(*arguments: str, holds: bool = False) -> Iterator[Command]:
+def running(
+    *arguments: str, holds: bool = False, pass_fds: Sequence[int] = ()
+) -> Iterator[Command]:
     """Run the command for no longer than the block.
 
     One that holds a folder must outlast the signals that the program handles. It ends
@@ -104,6 +107,7 @@ def running(*arguments: str, holds: bool = False) -> Iterator[Command]:
         encoding="utf-8",
         errors="surrogateescape",
         start_new_session=holds,
+        pass_fds=pass_fds,
         env={**os.environ, "KETTLE_WATCH_OWNED": "1"} if holds else None,
     )
     assert process.stdin and process.stdout

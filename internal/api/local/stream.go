@@ -1,0 +1,281 @@
+package local
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/files"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+const (
+	// maxReads bounds the reads of one stream that wait their turn. Further requests are not read meanwhile.
+	maxReads = 1 << 12
+	// maxCopiers bounds the goroutines that copy for one stream.
+	maxCopiers = 16
+	// descriptorsPerFile is what a stored file costs from its first read until it is closed.
+	descriptorsPerFile = 2
+)
+
+// Streamer is a Node that can read files without storing them.
+type Streamer interface {
+	OpenRelease(ctx context.Context, r files.Request) (*files.Release, error)
+}
+
+// receiveMemory takes the message that follows the beginning of a stream, and returns its descriptor. It runs on the reader.
+func (x *exchange) receiveMemory(ctx context.Context) (*os.File, error) {
+	if err := x.account.additions.Acquire(ctx, 1); err != nil { // Closing a descriptor may block.
+		return nil, err
+	}
+	defer x.account.additions.Release(1)
+	x.isStream = true
+	return x.receive(&request{})
+}
+
+// stream is the node's side of one stream.
+type stream struct {
+	*exchange
+	release *files.Release
+	entries []source.Entry
+	memory  []byte
+	// fail ends the stream with an error.
+	fail context.CancelCauseFunc
+
+	// open has the handle of each file that is open. It belongs to the goroutine that takes the requests.
+	open    map[int]*streamed
+	workers sync.WaitGroup
+	reads   chan *reading
+	done    chan int64
+}
+
+// streamed is an open file.
+type streamed struct {
+	*files.File
+	// charged is set once its descriptors have been taken from the user's share.
+	charged, checked bool
+}
+
+// reading is a read that is under way.
+type reading struct {
+	Read
+	file *files.File
+	// parts counts those that have yet to be copied, and one more until all have been handed out.
+	parts atomic.Int64
+}
+
+// stream serves a stream until the caller leaves. It writes nothing to the memory after it has returned, and a daemon lets go of its data
+// folder only after that. So a caller may repeat its reads with the next daemon, and use their memory again once that has answered.
+func (x *exchange) stream(ctx context.Context, r files.Request, entries []source.Entry, shared *os.File) error {
+	node, ok := x.node.(Streamer)
+	if !ok || shared == nil {
+		return errUnexpected
+	}
+	memory, unmap, err := x.account.mapMemory(shared)
+	if err != nil {
+		return err
+	}
+	defer unmap()
+	r.User, r.Waiting = x.account, x.waiting
+	release, err := node.OpenRelease(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer release.Close()
+	x.noteStream(len(entries))
+	s := &stream{
+		exchange: x, release: release, entries: entries, memory: memory, open: map[int]*streamed{},
+		reads: make(chan *reading, maxReads), done: make(chan int64, maxReads),
+	}
+	ctx, s.fail = context.WithCancelCause(release.Context())
+	s.startCopying(ctx)
+	for ctx.Err() == nil {
+		if next, err := x.next(ctx); err == nil && next.Stream == nil {
+			s.fail(errUnexpected)
+		} else if err == nil {
+			s.take(ctx, *next.Stream)
+		}
+	}
+	s.workers.Wait()
+	for index := range s.open {
+		s.close(index)
+	}
+	return context.Cause(ctx)
+}
+
+// noteStream logs a stream as it begins, since only its caller knows when it is complete.
+func (x *exchange) noteStream(files int) {
+	e := &x.event
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.command = "stream"; e.listing.Published != nil {
+		e.release = e.listing.Repo + "@" + e.listing.Published.Tag
+	}
+	x.log("opened a release", "version", e.listing.Commit, "files", files)
+}
+
+// take carries out one request.
+func (s *stream) take(ctx context.Context, r StreamRequest) {
+	s.prepare(r.Open)
+	for _, index := range r.Check {
+		if f := s.file(index); f != nil && !f.checked {
+			f.checked = true
+			s.workers.Go(func() { s.answer(StreamReply{Checked: &index}, f.CheckDigest(ctx)) })
+		}
+	}
+	for _, e := range r.Expect {
+		if f := s.fileOf(e); f != nil && ctx.Err() == nil {
+			for start, end := range e.parts() {
+				f.Expect(start, end)
+			}
+		}
+	}
+	for _, read := range r.Read {
+		s.enqueue(ctx, read)
+	}
+	for _, index := range r.Close {
+		if s.file(index) != nil {
+			s.close(index)
+		}
+	}
+}
+
+func (s *stream) answer(r StreamReply, err error) {
+	if err != nil {
+		s.fail(err)
+	} else {
+		s.tell(reply{Stream: &r})
+	}
+}
+
+func (s *stream) prepare(indexes []int) {
+	var handles []*files.File
+	indexOf := map[*files.File]int{}
+	for _, index := range indexes {
+		if index < 0 || index >= len(s.entries) || s.open[index] != nil {
+			s.fail(errcode.New(errcode.Invalid, "the stream cannot open file %d: there is none, or it is open already", index))
+			return
+		}
+		f := s.release.File(s.entries[index])
+		s.open[index], handles, indexOf[f] = &streamed{File: f}, append(handles, f), index
+	}
+	if len(handles) > 0 {
+		s.release.Prepare(handles, func(f *files.File, err error) { s.answer(StreamReply{Ready: new(indexOf[f]), Root: f.Root()}, err) })
+	}
+}
+
+// file returns a file that is ready. Otherwise it fails the stream, and returns nil.
+func (s *stream) file(index int) *streamed {
+	f := s.open[index]
+	if f == nil || f.Root().IsZero() && s.entries[index].Key.Size > 0 {
+		s.fail(errcode.New(errcode.Invalid, "the stream names file %d, which is not ready", index))
+		return nil
+	}
+	return f
+}
+
+// fileOf is file for an extent, which must lie in the file.
+func (s *stream) fileOf(e Extent) *streamed {
+	f := s.file(e.File())
+	if f != nil && !e.fits(s.entries[e.File()].Key.Size) {
+		s.fail(errcode.New(errcode.Invalid, "the stream asks for bytes that %s does not have: %v", s.entries[e.File()].Path, e[1:]))
+		return nil
+	}
+	return f
+}
+
+func (s *stream) close(index int) {
+	f := s.open[index]
+	if f.Close(); f.charged {
+		s.account.files.Release(descriptorsPerFile)
+	}
+	delete(s.open, index)
+}
+
+func (s *stream) enqueue(ctx context.Context, r Read) {
+	f := s.fileOf(r.Extent())
+	if f == nil {
+		return
+	}
+	if _, length, _, rows := r.Extent().shape(); r[1] < 0 || r[1] > int64(len(s.memory))-length*rows {
+		s.fail(errcode.New(errcode.Invalid, "the stream asks for a read that does not fit in its memory"))
+		return
+	}
+	if f.charged = f.charged || s.account.files.TryAcquire(descriptorsPerFile); !f.charged {
+		s.fail(overShare("files open"))
+		return
+	}
+	select {
+	case s.reads <- &reading{Read: r, file: f.File}:
+	case <-ctx.Done():
+	}
+}
+
+// startCopying starts the goroutines that carry out the reads, in their order and on many cores.
+func (s *stream) startCopying(ctx context.Context) {
+	type part struct {
+		*reading
+		start, end int64
+	}
+	copiers := min(runtime.NumCPU(), maxCopiers)
+	parts := make(chan part, copiers)
+	s.workers.Go(func() {
+		defer close(parts)
+		for {
+			select {
+			case r := <-s.reads:
+				r.parts.Add(1)
+				for start, end := range r.Extent().parts() {
+					if r.parts.Add(1); ctx.Err() != nil {
+						return
+					}
+					parts <- part{r, start, end}
+				}
+				s.finishPart(ctx, r)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	for range copiers {
+		s.workers.Go(func() {
+			for p := range parts {
+				to := &rowWriter{extent: p.Extent(), rows: s.memory[p.Read[1]:], at: p.start}
+				if _, err := p.file.Copy(ctx, to, p.start, p.end); err != nil {
+					s.fail(err)
+				} else {
+					s.finishPart(ctx, p.reading)
+				}
+			}
+		})
+	}
+	s.workers.Go(func() { s.sendDone(ctx) })
+}
+
+func (s *stream) finishPart(ctx context.Context, r *reading) {
+	if r.parts.Add(-1) == 0 {
+		select {
+		case s.done <- r.ID():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// sendDone tells the caller of the reads that have ended, several at a time if they end quickly.
+func (s *stream) sendDone(ctx context.Context) {
+	for {
+		select {
+		case id := <-s.done:
+			ids := []int64{id}
+			for range len(s.done) {
+				ids = append(ids, <-s.done)
+			}
+			s.tell(reply{Stream: &StreamReply{Done: ids}})
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// maxUnread is how many of a program's requests are taken in while it reads no replies. It is far more than the Python package sends.
+const maxUnread = 1 << 12
+
+// openedRelease is the first line that the stream command writes.
+type openedRelease struct {
+	Version string `json:"version"`
+	Tag     string `json:"tag,omitempty"`
+	// Sum is the same whenever the files are.
+	Sum   manifest.Hash `json:"sum"`
+	Files []openedFile  `json:"files"`
+}
+
+type openedFile struct {
+	Path string `json:"path"`
+	Size int64  `json:"size"`
+}
+
+// streamInput is a line that the stream command reads.
+type streamInput struct {
+	local.StreamRequest
+	// TimedOut asks the command to fail, and to say what it was waiting for. It has the program's timeout.
+	TimedOut string `json:"timed_out"`
+}
+
+// newStreamCommand returns the command behind the Python package's kettle.open. It finds the node, the token and the commit as a pull
+// does. Then it trades lines of JSON with its parent, while the node writes to their shared memory; see docs/reference/streams.md.
+func newStreamCommand() *cobra.Command {
+	var opts fetchOptions
+	var memory uint
+	var commit string
+	cmd := &cobra.Command{Use: "stream TARGET", Hidden: true, Args: cobra.ExactArgs(1)}
+	opts.addFlags(cmd.Flags())
+	cmd.Flags().UintVar(&memory, "memory-fd", 0, "the descriptor of the memfd that is read into")
+	cmd.Flags().StringVar(&commit, "commit", "", "what the target's revision is to mean")
+	_ = cmd.MarkFlagRequired("memory-fd") // It fails only for an unknown flag.
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return runStream(cmd, opts, args[0], &pull.Stream{Memory: os.NewFile(uintptr(memory), "shared memory"), Commit: commit})
+	}
+	return cmd
+}
+
+func runStream(cmd *cobra.Command, opts fetchOptions, argument string, stream *pull.Stream) error {
+	ctx, end := context.WithCancelCause(cmd.Context())
+	defer end(nil)
+	requests, output := make(chan local.StreamRequest, maxUnread), json.NewEncoder(cmd.OutOrStdout())
+	go func() { end(readStreamInput(cmd.InOrStdin(), requests)) }()
+	stream.Requests, stream.Answer = requests, func(r local.StreamReply) error { return output.Encode(r) }
+	stream.Opened = func(listing source.Listing, entries []source.Entry) error {
+		return output.Encode(describeRelease(listing, entries))
+	}
+	display := opts.newDisplay(cmd)
+	err := withPull(ctx, cmd, opts, argument, display, func(p *pull.Pull, node local.Client) error { return stream.Run(ctx, p, node) })
+	reason := display.CloseWait()
+	switch why := context.Cause(ctx); {
+	case why == nil:
+		return err
+	case errors.Is(why, io.EOF):
+		return nil
+	case errcode.Is(why, errcode.Unavailable) && reason != "":
+		return errcode.New(errcode.Unavailable, "%v: %s", why, reason)
+	case cmd.Context().Err() != nil:
+		return errInterrupted
+	default:
+		return why
+	}
+}
+
+// readStreamInput passes on the program's requests, and returns why there are no more.
+func readStreamInput(input io.Reader, requests chan<- local.StreamRequest) error {
+	for lines := json.NewDecoder(input); ; {
+		var line streamInput
+		switch err := lines.Decode(&line); {
+		case errors.Is(err, io.EOF):
+			return err
+		case err != nil:
+			return errcode.New(errcode.Invalid, "cannot read the stream's request: %w; are the Python package and the command the same version?", err)
+		case line.TimedOut != "":
+			return errcode.New(errcode.Unavailable, "timed out: nothing came for %s", line.TimedOut)
+		}
+		requests <- line.StreamRequest
+	}
+}
+
+func describeRelease(listing source.Listing, entries []source.Entry) openedRelease {
+	release := openedRelease{Version: listing.Commit, Sum: source.Listing{Files: entries}.Sum()}
+	if listing.Published != nil {
+		release.Tag = listing.Published.Tag
+	}
+	for _, e := range entries {
+		release.Files = append(release.Files, openedFile{e.Path, e.Key.Size})
+	}
+	return release
+}
