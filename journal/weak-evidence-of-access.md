@@ -43,3 +43,22 @@ A hash keyed by each node had been tried and dropped, because no refusal then re
 - The refusal also travels under the user's name, which is no secret, and suspends that user's grants on every node.
 
 The cost is a lookup for each machine, and a grace only where the password was used. Somebody who gives a wrong password for that user suspends the grace too, which is a wait and no leak.
+
+## A short hub token
+
+The same cure was built for hub tokens of under 20 characters (363589d5), and taken back. A hub's token names no user, so all short tokens of one hub shared a login. No peer could then test a guess.
+But nine tests of `tests/security` failed, and some with the hub in good health:
+
+- A private release could not be pulled by its identifier on a second machine. A node offers that listing only to a fingerprint that it knows to have had it.
+- A hub with no `_id` sent its one-byte proofs again for each machine.
+- In an outage, no machine served a token that had been used only elsewhere. And one caller's wrong short token suspended every other caller's grace.
+
+| Other options | Why not |
+|---|---|
+| Refuse short tokens | Every fleet whose mirror has one would stop at the upgrade. |
+| A slow hash | It slows a guess, and a short token has few. |
+| A salt that the hub gives only to the token's holder | A machine that first sees the token in an outage cannot get it. |
+| A password-authenticated exchange between nodes | It hides the hash, but each exchange still answers one guess. Limiting those lets any caller lock the owner out. |
+
+No design can tell the two cases apart. In one, a machine is given the right token for the first time while the hub is down, and must be let in: that is the grace. In the other, a peer has guessed that token, and runs the same program.
+The other nodes see the same messages, so the peer learns whether it was right. Only the grace, or short tokens, could go. Both are worth more than hiding a made-up token from members, which are trusted with every private file anyway.

@@ -39,9 +39,6 @@ func CredentialOf(token string) Credential {
 // fingerprints returns the Credential and the Login of a [wire.Question].
 func (s *Service) fingerprints(target source.Target, token string) (credential, login Credential) {
 	user, secret := origin.Login(target, token)
-	if target.Origin().TakesHubToken() { // A hub's token names no user, so all short ones share a login.
-		secret = token
-	}
 	if secret == "" || len(secret) >= minSharedSecret {
 		return CredentialOf(token), Credential{}
 	}
@@ -54,9 +51,6 @@ func (s *Service) fingerprints(target source.Target, token string) (credential, 
 func (s *Service) serverOf(target source.Target, token string) string {
 	if target.Origin() == source.RegistryOrigin {
 		return source.RegistryTokenPrefix(target.Repo)
-	}
-	if target.Origin().TakesHubToken() {
-		return s.cfg.HubName
 	}
 	return s.cfg.Origin.Server(target, token)
 }
