@@ -45,7 +45,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 		Data: s.Data, Site: s.Site, Rack: s.RackAt(addresses.Listen.Addr()), Labels: s.Labels, Hub: s.Hub, HubName: s.HubName, Origins: origins,
 		Listen: addresses.Listen, Join: addresses.Join, Contacts: addresses.Contacts,
 		Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
-		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), NoLending: s.NoLending,
+		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), Memory: int64(s.Memory), NoLending: s.NoLending,
 		Namespaces: s.Namespaces, Publishers: publishers,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
 		GiveUpAfter: time.Duration(s.GiveUpAfter), Spot: s.Spot, AccessGrace: &s.AccessGrace,
@@ -98,6 +98,7 @@ var (
 	_ local.Namer      = controlled{}
 	_ local.FleetAsker = controlled{}
 	_ local.HubUser    = controlled{}
+	_ local.Streamer   = controlled{}
 	_ local.Linker     = controlled{}
 )
 

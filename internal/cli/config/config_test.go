@@ -68,7 +68,7 @@ func TestFlagsBeatVariablesBeatTheFile(t *testing.T) {
 		Data: "/file", Site: "flag", Rack: "variable", KeyFile: "/key", Hub: "http://mirror",
 		Join: []string{"a:1", "b:1", "c:1"}, Remotes: []string{"east=e:1,e:2", "west=w:1"},
 		WANRate: 100 << 20, DeadAfter: 90 * time.Second, SplitWait: Forever, GiveUpAfter: Forever, Spot: true,
-		LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache, AccessGrace: 24 * time.Hour,
+		LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache, Memory: DefaultMemory, AccessGrace: 24 * time.Hour,
 	}
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)
@@ -111,7 +111,7 @@ func TestSettingsWorkAsPeopleTypeThem(t *testing.T) {
 		Data: "/home/ana/kettle", KeyFile: "/home/ana/fleet.key", Site: "paris", Labels: []string{"a=b", "c=d"},
 		Join: []string{"a:1", "b:1"}, Remotes: []string{"east=e:1,e:2", "west=w:1"},
 		KeepFree: Space{Percent: 15}, Quota: 1500e9, GiveUpAfter: Patience(24 * time.Hour), AccessGrace: 7 * 24 * time.Hour,
-		Hub: DefaultHub, LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache,
+		Hub: DefaultHub, LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache, Memory: DefaultMemory,
 	}
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)
@@ -148,7 +148,7 @@ func TestDiscoverGivesAFewSteadyContactsAndStartsNoSecondSite(t *testing.T) {
 	}
 	resolve := func(join []string, discover string) (Addresses, error) {
 		s := Settings{Data: t.TempDir(), Site: "a", KeyFile: "key", Hub: "http://hub", Listen: "10.0.0.1:7", Join: join, Discover: []string{discover}}
-		s.LogLevel, s.LogFormat = "info", "text"
+		s.LogLevel, s.LogFormat, s.Memory = "info", "text", DefaultMemory
 		return s.Daemon(t.Context(), dns)
 	}
 	before, err := resolve([]string{"gone:7"}, "all:7")
