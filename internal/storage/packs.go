@@ -388,14 +388,15 @@ func (s *Store) moveOut(old *storedPack, left []*slot) error {
 		return err
 	}
 	defer data.Close()
-	keys, rows := slices.Clone(table), make([]int, len(table))
+	var keys []source.Key
+	var rows []int
 	suffix := old.path[len(s.path(old.key, "")):]
 	for row, at := range left {
 		content, err := at.read(data)
 		if err != nil && !errors.Is(err, io.EOF) { // The zeros for a pack that was cut short are found as any other damage is.
 			return err
 		}
-		whole, rows[row] = append(whole, content...), row
+		whole, keys, rows = append(whole, content...), append(keys, table[row]), append(rows, row)
 		for _, twin := range s.Alike(contentKey(table[row].Digest, table[row].Size)) {
 			if suffix == addedSuffix && twin != table[row] && s.packs.place(twin) == at {
 				keys, rows = append(keys, twin), append(rows, row)
