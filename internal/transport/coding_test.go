@@ -164,6 +164,9 @@ func TestAPortIsFullOnlyWhileFramesAreSlowToArrive(t *testing.T) {
 		}
 	}
 	receive("a slow origin", 7e6, 3e9, 0)
+	g.received(1, now, now.Add(time.Second))
+	now = now.Add(time.Second)
+	receive("after a pause in the midst of a frame", 7e6, 3e9, 0)
 	receive("a full port", 7e6, 7e6, 7e6)
 	now = now.Add(10 * time.Second)
 	receive("deltas, which leave it idle", 1e6, 7e6, 7e6)

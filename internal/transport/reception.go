@@ -16,6 +16,8 @@ const (
 	receptionWindow = 100 * time.Millisecond
 	// fullShare is the share of a sample that must be spent in the midst of frames, for the network to have been the limit.
 	fullShare = 0.75
+	// fullSamples is how many such samples in a row show that. One pause of the process looks like a single one.
+	fullSamples = 3
 	// fullFor is how long that verdict lasts. Coding empties the port, and so would otherwise prevent a second look.
 	fullFor = time.Minute
 )
@@ -27,7 +29,10 @@ type receptionGauge struct {
 	began, last time.Time
 	bytes       int
 	waited      time.Duration
-	// rate is that of the last sample that the network limited, which ended at full, or of any faster one since.
+	// limited counts the samples in a row that the network has limited, and fastest is their highest rate.
+	limited int
+	fastest float64
+	// rate is what fastest was when the port was last found full, or that of any faster sample since.
 	rate float64
 	full time.Time
 
@@ -39,17 +44,19 @@ func (g *receptionGauge) received(bytes int, began, now time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if began.Sub(g.last) > receptionWindow {
-		g.began, g.bytes, g.waited = began, 0, 0
+		g.began, g.bytes, g.waited, g.limited, g.fastest = began, 0, 0, 0, 0
 	}
 	g.last, g.bytes, g.waited = now, g.bytes+bytes, g.waited+now.Sub(began)
 	elapsed := now.Sub(g.began)
 	if elapsed < receptionWindow {
 		return
 	}
-	if rate := float64(g.bytes) / elapsed.Seconds(); g.waited.Seconds() >= fullShare*elapsed.Seconds() {
-		g.rate, g.full = rate, now
-	} else {
-		g.rate = max(g.rate, rate)
+	rate := float64(g.bytes) / elapsed.Seconds()
+	g.rate, g.fastest, g.limited = max(g.rate, rate), max(g.fastest, rate), g.limited+1
+	if g.waited.Seconds() < fullShare*elapsed.Seconds() {
+		g.limited, g.fastest = 0, 0
+	} else if g.limited == fullSamples {
+		g.rate, g.full, g.limited, g.fastest = g.fastest, now, 0, 0
 	}
 	g.began, g.bytes, g.waited = now, 0, 0
 }
