@@ -49,6 +49,8 @@ type Tensor struct {
 	Name, Type string
 	// Start and End are offsets in the file.
 	Start, End int64
+	// Before is how many bytes the rows before this one's take, if it is known to be a slice of a larger tensor.
+	Before int64
 }
 
 // Tensors returns the tensors of a file that are not empty, in the order in which they lie. They do not overlap.
@@ -90,16 +92,19 @@ func parse(header []byte, dataStart int64) (tensors []Tensor, end int64, _ error
 	}
 	entries := json.NewDecoder(bytes.NewReader(header))
 	_, _ = entries.Token() // the opening brace
+	var metadata json.RawMessage
+	var shapes []json.RawMessage
 	for count := 0; entries.More(); count++ {
 		token, _ := entries.Token()
 		name, _ := token.(string)
 		var entry struct {
-			Type    string   `json:"dtype"`
-			Offsets [2]int64 `json:"data_offsets"`
+			Type    string          `json:"dtype"`
+			Offsets [2]int64        `json:"data_offsets"`
+			Shape   json.RawMessage `json:"shape"`
 		}
 		var err error
 		if name == "__metadata__" {
-			err = entries.Decode(new(json.RawMessage))
+			err = entries.Decode(&metadata)
 		} else {
 			err = entries.Decode(&entry)
 		}
@@ -110,8 +115,10 @@ func parse(header []byte, dataStart int64) (tensors []Tensor, end int64, _ error
 		}
 		if end = max(end, dataStart+to); to > from {
 			tensors = append(tensors, Tensor{Name: name, Type: entry.Type, Start: dataStart + from, End: dataStart + to})
+			shapes = append(shapes, entry.Shape)
 		}
 	}
+	placeSlices(tensors, shapes, metadata)
 	slices.SortFunc(tensors, func(a, b Tensor) int { return cmp.Compare(a.Start, b.Start) })
 	for i := 1; i < len(tensors); i++ {
 		if tensors[i].Start < tensors[i-1].End {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -23,9 +24,26 @@ func TestTensorsComeInFileOrderWithFileOffsets(t *testing.T) {
 	p := file(twoTensors, 12)
 	data := int64(len(p) - 12)
 	got, err := Tensors(bytes.NewReader(p), int64(len(p)))
-	want := []Tensor{{"a", "BF16", data, data + 4}, {"b", "F32", data + 4, data + 12}}
+	want := []Tensor{{"a", "BF16", data, data + 4, 0}, {"b", "F32", data + 4, data + 12, 0}}
 	if err != nil || !slices.Equal(got, want) {
 		t.Fatalf("got %v and %v, want %v", got, err, want)
+	}
+}
+
+func TestASliceSaysHowMuchOfItsTensorIsBeforeIt(t *testing.T) {
+	for sharding, want := range map[string]int64{
+		`{"a": {"saved_offsets": [6, 0]}}`:                   6 * 8,
+		`{"a": {"saved_offsets": [0, 4]}}`:                   0,
+		`{"a": {"saved_offsets": []}}`:                       0,
+		`{"a": {"saved_offsets": [-6, 0]}}`:                  0,
+		`{"a": {"saved_offsets": [9223372036854775807, 0]}}`: 0,
+		`{"b": {"saved_offsets": [6, 0]}}`:                   0,
+		`not JSON`:                                           0,
+	} {
+		p := file(fmt.Sprintf(`{"a":{"dtype":"BF16","shape":[3,4],"data_offsets":[0,24]},"__metadata__":{"DCP_SHARDING_INFO":%q}}`, sharding), 24)
+		if got, err := Tensors(bytes.NewReader(p), int64(len(p))); err != nil || got[0].Before != want {
+			t.Errorf("%s: got %v and %v, want %d", sharding, got, err, want)
+		}
 	}
 }
 

@@ -296,6 +296,8 @@ func FuzzHeaders(f *testing.F) {
 	values := filesOf(first)[0][1<<20:][:1<<20]
 	f.Add(`{"a":{"dtype":"BF16","data_offsets":[0,5000]},"b":{"dtype":"BF16","data_offsets":[5001,900000]}}`,
 		`{"b":{"dtype":"BF16","data_offsets":[5001,262144]},"a":{"dtype":"BF16","data_offsets":[0,4999]}}`)
+	f.Add(`{"__metadata__":{"DCP_SHARDING_INFO":"{\"a\":{\"saved_offsets\":[3]}}"},"a":{"shape":[9],"data_offsets":[0,900000]}}`,
+		`{"a":{"shape":[7],"data_offsets":[0,700000]}}`)
 	f.Fuzz(func(t *testing.T, header, baseHeader string) {
 		file := func(header string) []byte {
 			return slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), []byte(header), values)

@@ -136,6 +136,39 @@ func TestTensorsThatAreDealtOutAnewFindTheirBases(t *testing.T) {
 	})
 }
 
+// ranksOf saves tensors as so many ranks of a trainer do, each with its rows of every tensor.
+func ranksOf(tensors []tensor, ranks int) (files [][]byte) {
+	const rowLength = 2 << 10
+	for rank := range ranks {
+		var entries, places []string
+		var data []byte
+		for _, t := range tensors {
+			rows := len(t.values) / rowLength
+			from, to := rows*rank/ranks, rows*(rank+1)/ranks
+			places = append(places, fmt.Sprintf(`%q: {"saved_offsets": [%d, 0]}`, t.name, from))
+			entries = append(entries, fmt.Sprintf(`%q:{"dtype":"BF16","shape":[%d,%d],"data_offsets":[%d,%d]}`,
+				t.name, to-from, rowLength/2, len(data), len(data)+(to-from)*rowLength))
+			data = append(data, t.values[from*rowLength:to*rowLength]...)
+		}
+		header := fmt.Sprintf(`{"__metadata__":{"DCP_SHARDING_INFO":%q},%s}`, "{"+strings.Join(places, ",")+"}", strings.Join(entries, ","))
+		files = append(files, slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), []byte(header), data))
+	}
+	return files
+}
+
+func TestATrainerMayChangeItsNumberOfRanks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tensors := newTensors(1, 5, 3<<20, "BF16")
+		stored := ranksOf(tensors, 12)
+		for _, ranks := range []int{1, 6, 7, 14} {
+			x := transfer{from: newMachine(t, stored...), to: newMachine(t, stored...)}
+			if ratio := x.ratio(t, ranksOf(trained(tensors, 1), ranks)); ratio > 0.008 {
+				t.Errorf("from 12 ranks to %d, a step crossed at %.4f", ranks, ratio)
+			}
+		}
+	})
+}
+
 func TestOnlyAnotherSiteGetsFramesThatHaveNoBase(t *testing.T) {
 	file := filesOf(first)[0]
 	chunk := file[:wire.MaxData]

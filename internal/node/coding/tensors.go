@@ -17,7 +17,11 @@ type tensor struct {
 	// that has gained rows still matches in the others.
 	name       uint64
 	start, end int64
+	// origin is the offset at which the whole tensor would start. It is before start if this is one rank's slice.
+	origin int64
 }
+
+func (t tensor) contains(offset int64) bool { return t.start <= offset && offset < t.end }
 
 var nameSeed = maphash.MakeSeed()
 
@@ -35,7 +39,8 @@ func readTensors(file io.ReaderAt, size int64) ([]tensor, error) {
 	var tensors []tensor
 	for _, t := range all {
 		if t.End-t.Start >= shortest {
-			tensors = append(tensors, tensor{name: maphash.Comparable(nameSeed, [2]string{t.Name, t.Type}), start: t.Start, end: t.End})
+			name := maphash.Comparable(nameSeed, [2]string{t.Name, t.Type})
+			tensors = append(tensors, tensor{name: name, start: t.Start, end: t.End, origin: t.Start - t.Before})
 		}
 	}
 	return tensors, err
@@ -59,11 +64,16 @@ func (b *base) sameTensors(tensors []tensor, start, end int64) (match, bool) {
 	theirs, m := *b.tensors.Load(), match{base: b, start: start}
 	for n, t := range tensors {
 		i, found := slices.BinarySearchFunc(theirs, t.name, func(t tensor, name uint64) int { return cmp.Compare(t.name, name) })
-		if !found || t.start >= end || (n > 0 && theirs[i].start-t.start != m.shift) {
+		if !found || t.start >= end {
 			break
 		}
-		m.shift = theirs[i].start - t.start
-		m.end = min(end, t.end, theirs[i].end-m.shift)
+		shift := theirs[i].origin - t.origin
+		if (n > 0 && shift != m.shift) || !theirs[i].contains(max(start, t.start)+shift) {
+			break
+		}
+		if m.shift, m.end = shift, min(end, t.end, theirs[i].end-shift); m.end < t.end {
+			break
+		}
 	}
 	return m, m.end > m.start
 }

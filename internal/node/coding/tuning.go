@@ -16,9 +16,9 @@ const (
 	headerGrowth = 64 << 10
 )
 
-// What is remembered of a file's header: 24 bytes for each tensor that is worth a delta.
+// What is remembered of a file's header: 32 bytes for each tensor that is worth a delta.
 const (
-	// Of a file with more than fewTensors, the memory is at most 0.6% of the size. If need be, the tensors shorter than
+	// Of a file with more than fewTensors, the memory is at most 0.8% of the size. If need be, the tensors shorter than
 	// bytesPerTensor are left out. They still get the base of the tensors around them.
 	fewTensors     = 32 << 10
 	bytesPerTensor = 4 << 10
