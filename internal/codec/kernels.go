@@ -10,16 +10,21 @@ import (
 // lineLength is how many bytes one 64-bit word of a mask covers.
 const lineLength = 64
 
-// kernels are the shortcuts that a CPU offers for one or more whole lines. Each may be nil, and the Go code in this file
-// does whatever they leave undone.
+// kernels are the shortcuts that a CPU offers, for a multiple of eight lines. Both may be nil, and the Go code in this file
+// does whatever they leave undone. They return the number of differences.
 type kernels struct {
-	compareLines func(mask, src, base *byte, lines int)
-	packLines    func(mask, diffs, src, base *byte, lines int) int
-	unpackLines  func(out, mask, diffs *byte, lines int) int
+	packLines   func(mask, diffs, src, base *byte, lines int) int
+	unpackLines func(out, mask, diffs *byte, lines int) int
 }
 
-// fastest holds every kernel that this CPU can run.
-var fastest = detect()
+// kernelLines returns how many lines of so many bytes a kernel takes.
+func kernelLines(length int) int { return length / lineLength &^ 7 }
+
+// usable has each set of kernels that this CPU can run, the slowest first.
+var (
+	usable  = append([]kernels{{}}, detect()...)
+	fastest = usable[len(usable)-1]
+)
 
 // maskLength returns the length of the mask of so many bytes. Bit i%8 of its byte i/8 stands for byte i.
 func maskLength(length int) int { return (length + 7) / 8 }
@@ -28,19 +33,12 @@ func maskLength(length int) int { return (length + 7) / 8 }
 // start of room, which is a line longer than src.
 func (k kernels) pack(mask, room, src, base []byte) (diffs []byte) {
 	mask, room, base = mask[:maskLength(len(src))], room[:len(src)+lineLength], base[:len(src)]
-	lines := len(src) / lineLength
-	var compared, gathered, count int
-	switch {
-	case lines == 0:
-	case k.packLines != nil:
-		count = k.packLines(&mask[0], &room[0], &src[0], &base[0], lines)
-		compared, gathered = lines*lineLength, lines*lineLength
-	case k.compareLines != nil:
-		k.compareLines(&mask[0], &src[0], &base[0], lines)
-		compared = lines * lineLength
+	var done, count int
+	if lines := kernelLines(len(src)); lines > 0 && k.packLines != nil {
+		done, count = lines*lineLength, k.packLines(&mask[0], &room[0], &src[0], &base[0], lines)
 	}
-	compare(mask[compared/8:], src[compared:], base[compared:])
-	for line := gathered; line < len(src); line += lineLength {
+	compare(mask[done/8:], src[done:], base[done:])
+	for line := done; line < len(src); line += lineLength {
 		for changed := maskWord(mask[line/8:]); changed != 0; changed &= changed - 1 {
 			i := line + bits.TrailingZeros64(changed)
 			room[count] = src[i] - base[i]
@@ -55,7 +53,7 @@ func (k kernels) pack(mask, room, src, base []byte) (diffs []byte) {
 func (k kernels) unpack(out, mask, diffs []byte) {
 	mask, diffs = mask[:maskLength(len(out))], diffs[:len(diffs)+lineLength]
 	var done, count int
-	if lines := len(out) / lineLength; lines > 0 && k.unpackLines != nil {
+	if lines := kernelLines(len(out)); lines > 0 && k.unpackLines != nil {
 		done, count = lines*lineLength, k.unpackLines(&out[0], &mask[0], &diffs[0], lines)
 	}
 	for line := done; line < len(out); line += lineLength {

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,9 +10,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/weights"
 )
-
-// eachSet has the sets of kernels that processors have. On one that lacks a kernel, some are equal.
-var eachSet = map[string]kernels{"portable": {}, "compare": {compareLines: fastest.compareLines}, "fastest": fastest}
 
 // checkKernels compares every set with the definition, and checks that none writes outside what it was given.
 func checkKernels(t rapid.TB, src, base []byte) {
@@ -27,20 +25,20 @@ func checkKernels(t rapid.TB, src, base []byte) {
 		whole = slices.Concat(guard, p, guard)
 		return whole, whole[len(guard):][:len(p):len(p)]
 	}
-	for name, k := range eachSet {
+	for set, k := range usable {
 		allMask, mask := guarded(random(len(wantMask)))
 		allRoom, room := guarded(random(len(src) + lineLength))
 		allOut, out := guarded(base)
 		diffs := k.pack(mask, room, src, base)
 		if !bytes.Equal(mask, wantMask) || !bytes.Equal(diffs, wantDiffs) || countMarks(mask) != len(diffs) {
-			t.Fatalf("%s packed %d bytes wrongly", name, len(src))
+			t.Fatalf("set %d packed %d bytes wrongly", set, len(src))
 		}
 		if k.unpack(out, mask, diffs); !bytes.Equal(out, src) {
-			t.Fatalf("%s unpacked %d bytes wrongly", name, len(src))
+			t.Fatalf("set %d unpacked %d bytes wrongly", set, len(src))
 		}
 		for _, whole := range [][]byte{allMask, allRoom, allOut} {
 			if !bytes.HasPrefix(whole, guard) || !bytes.HasSuffix(whole, guard) {
-				t.Fatalf("%s wrote outside its buffers", name)
+				t.Fatalf("set %d wrote outside its buffers", set)
 			}
 		}
 	}
@@ -49,7 +47,7 @@ func checkKernels(t rapid.TB, src, base []byte) {
 func TestKernelsAgreeAtEveryLengthAndDensity(t *testing.T) {
 	noise := random(2 * MaxLength)
 	rapid.Check(t, func(t *rapid.T) {
-		length := rapid.OneOf(rapid.IntRange(0, 5*lineLength), rapid.IntRange(0, MaxLength), rapid.Just(MaxLength)).Draw(t, "length")
+		length := rapid.OneOf(rapid.IntRange(0, 20*lineLength), rapid.IntRange(0, MaxLength), rapid.Just(MaxLength)).Draw(t, "length")
 		base := noise[rapid.IntRange(0, lineLength).Draw(t, "alignment"):][:length]
 		src, density := slices.Clone(base), rapid.IntRange(0, 256).Draw(t, "changes in 256")
 		for i := range src {
@@ -63,7 +61,7 @@ func TestKernelsAgreeAtEveryLengthAndDensity(t *testing.T) {
 }
 
 func FuzzKernels(f *testing.F) {
-	f.Add(checkpoint("a", weights.Run)[:300], checkpoint("a")[:200])
+	f.Add(checkpoint("a", weights.Run)[:700], checkpoint("a")[:600])
 	f.Fuzz(func(t *testing.T, src, base []byte) {
 		checkKernels(t, src, slices.Concat(base, src[min(len(base), len(src)):])[:len(src)])
 	})
@@ -71,15 +69,21 @@ func FuzzKernels(f *testing.F) {
 
 func BenchmarkKernels(b *testing.B) {
 	base := checkpoint("a")
-	mask, room, out := make([]byte, MaxLength/8), make([]byte, MaxLength+lineLength), make([]byte, MaxLength)
-	for _, change := range []weights.Change{weights.Step, weights.Run} {
+	mask, room := make([]byte, MaxLength/8), make([]byte, MaxLength+lineLength)
+	ours, theirs := make([]byte, MaxLength), make([]byte, MaxLength)
+	for _, change := range []weights.Change{weights.Step, weights.Run, weights.FineTune} {
 		src := checkpoint("a", change)
-		for name, k := range eachSet {
-			b.Run(string(change)+"/"+name, func(b *testing.B) {
+		for set, k := range usable {
+			b.Run(fmt.Sprintf("%s/set %d", change, set), func(b *testing.B) {
 				b.SetBytes(MaxLength)
 				for i := 0; b.Loop(); i++ {
+					// The bytes are in the cache, as after a read. They differ, or the branches would be learnt.
 					at := i % (len(src) / MaxLength) * MaxLength
-					k.unpack(out, mask, k.pack(mask, room, src[at:][:MaxLength], base[at:]))
+					b.StopTimer()
+					copy(ours, src[at:])
+					copy(theirs, base[at:])
+					b.StartTimer()
+					k.unpack(theirs, mask, k.pack(mask, room, ours, theirs))
 				}
 			})
 		}

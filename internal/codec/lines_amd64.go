@@ -9,6 +9,16 @@ package codec
 //go:noescape
 func compareAVX2(mask *byte, src *byte, base *byte, lines int)
 
+// gatherAVX2 writes the differences of the bytes that mask marks, and up to eight bytes more. Lines is a multiple of eight.
+//
+//go:noescape
+func gatherAVX2(mask *byte, diffs *byte, src *byte, base *byte, lines int) int
+
+// unpackAVX2 is like unpackAVX512. Lines is a multiple of eight.
+//
+//go:noescape
+func unpackAVX2(out *byte, mask *byte, diffs *byte, lines int) int
+
 // packAVX512 is pack for whole lines. It writes up to a line past the last difference.
 //
 //go:noescape

@@ -78,9 +78,9 @@ type costs struct {
 	skipped                   int
 }
 
-// linkTime returns how long the link is known to take for a byte.
-func (c *costs) linkTime(coder Coder) (longest float64) {
-	if c.writing > longWait*c.carried {
+// linkTime returns how long the link is known to take for a byte. Writes that take less than the coding may only be short of CPU.
+func (c *costs) linkTime(coder Coder, coding float64) (longest float64) {
+	if c.writing > max(longWait, coding)*c.carried {
 		longest = c.writing / c.written
 	}
 	for _, rate := range [...]int64{coder.Ceiling, coder.Reception.Full} {
@@ -93,7 +93,8 @@ func (c *costs) linkTime(coder Coder) (longest float64) {
 
 // choose says whether to code the next frame, and with what effort.
 func (c *costs) choose(coder Coder, now time.Time) (effort codec.Effort, code bool) {
-	link, coding := c.linkTime(coder), c.coding.perByte(now)
+	coding := c.coding.perByte(now)
+	link := c.linkTime(coder, coding)
 	// Under a ceiling the link idles anyway, so the coder only has to keep up.
 	keepsUp := coder.Ceiling > 0 && coding*float64(coder.Ceiling) <= float64(time.Second)
 	if link >= slowLink || keepsUp {

@@ -167,6 +167,13 @@ func TestAPortIsFullOnlyWhileFramesAreSlowToArrive(t *testing.T) {
 	g.received(1, now, now.Add(time.Second))
 	now = now.Add(time.Second)
 	receive("after a pause in the midst of a frame", 7e6, 3e9, 0)
+	for end := now.Add(time.Second); now.Before(end); now = now.Add(50 * time.Microsecond) {
+		g.received(7<<10, now.Add(-100*time.Microsecond), now)
+		g.decoded(wire.MaxData, now.Add(-time.Millisecond), now)
+	}
+	if g.read(now).Full > 0 {
+		t.Error("many links on a busy machine were taken for a full port")
+	}
 	receive("a full port", 7e6, 7e6, 7e6)
 	now = now.Add(10 * time.Second)
 	receive("deltas, which leave it idle", 1e6, 7e6, 7e6)

@@ -28,7 +28,8 @@ type receptionGauge struct {
 	// The sample under way has the frames that ended from began to last.
 	began, last time.Time
 	bytes       int
-	waited      time.Duration
+	// waited is the time that links spent in the midst of them, and worked the time that they spent decoding.
+	waited, worked time.Duration
 	// limited counts the samples in a row that the network has limited, and fastest is their highest rate.
 	limited int
 	fastest float64
@@ -44,7 +45,8 @@ func (g *receptionGauge) received(bytes int, began, now time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if began.Sub(g.last) > receptionWindow {
-		g.began, g.bytes, g.waited, g.limited, g.fastest = began, 0, 0, 0, 0
+		g.beginSample(began)
+		g.limited, g.fastest = 0, 0
 	}
 	g.last, g.bytes, g.waited = now, g.bytes+bytes, g.waited+now.Sub(began)
 	elapsed := now.Sub(g.began)
@@ -53,18 +55,24 @@ func (g *receptionGauge) received(bytes int, began, now time.Time) {
 	}
 	rate := float64(g.bytes) / elapsed.Seconds()
 	g.rate, g.fastest, g.limited = max(g.rate, rate), max(g.fastest, rate), g.limited+1
-	if g.waited.Seconds() < fullShare*elapsed.Seconds() {
+	// On a machine that is short of CPU, the mere reads of many links add up to a whole sample.
+	if g.waited.Seconds() < fullShare*elapsed.Seconds() || g.waited < g.worked {
 		g.limited, g.fastest = 0, 0
 	} else if g.limited == fullSamples {
 		g.rate, g.full, g.limited, g.fastest = g.fastest, now, 0, 0
 	}
-	g.began, g.bytes, g.waited = now, 0, 0
+	g.beginSample(now)
+}
+
+func (g *receptionGauge) beginSample(now time.Time) {
+	g.began, g.bytes, g.waited, g.worked = now, 0, 0, 0
 }
 
 // decoded counts a frame that took from began until now to decode to so many bytes.
 func (g *receptionGauge) decoded(bytes int, began, now time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.worked += now.Sub(began)
 	g.decoding.observe(bytes, began, now)
 }
 

@@ -2,8 +2,11 @@
 package main
 
 import (
+	"encoding/binary"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
+	. "github.com/mmcloughlin/avo/reg"
 )
 
 // A kernel works on lines of so many bytes, each of which has one 64-bit word of the mask.
@@ -12,6 +15,8 @@ const lineLength = 64
 func main() {
 	ConstraintExpr("!purego")
 	compareAVX2()
+	gatherAVX2()
+	unpackAVX2()
 	packAVX512()
 	unpackAVX512()
 	Generate()
@@ -32,6 +37,99 @@ func compareAVX2() {
 			MOVL(bits, mask.Offset(4*half))
 		}
 	})
+	RET()
+}
+
+func gatherAVX2() {
+	TEXT("gatherAVX2", NOSPLIT, "func(mask, diffs, src, base *byte, lines int) int")
+	Doc("gatherAVX2 writes the differences of the bytes that mask marks, and up to eight bytes more. Lines is a multiple of eight.")
+	Pragma("noescape")
+	mask, diffs, src, base := pointer("mask"), pointer("diffs"), pointer("src"), pointer("base")
+	table := shuffles("gathering", func(place, rank int) (to, from int) { return rank, place })
+	eachMarkedGroup(mask, []Mem{src, base}, func(group, marks, count Register) {
+		ours, theirs, order := XMM(), XMM(), XMM()
+		VMOVQ(src.Idx(group, 8), ours)
+		VMOVQ(base.Idx(group, 8), theirs)
+		VMOVQ(table.Idx(marks, 8), order)
+		VPSUBB(theirs, ours, ours)
+		VPSHUFB(order, ours, ours)
+		VMOVQ(ours, diffs.Idx(count, 1))
+	})
+}
+
+func unpackAVX2() {
+	TEXT("unpackAVX2", NOSPLIT, "func(out, mask, diffs *byte, lines int) int")
+	Doc("unpackAVX2 is like unpackAVX512. Lines is a multiple of eight.")
+	Pragma("noescape")
+	out, mask, diffs := pointer("out"), pointer("mask"), pointer("diffs")
+	table := shuffles("spreading", func(place, rank int) (to, from int) { return place, rank })
+	eachMarkedGroup(mask, []Mem{out}, func(group, marks, count Register) {
+		changes, theirs, order := XMM(), XMM(), XMM()
+		VMOVQ(diffs.Idx(count, 1), changes)
+		VMOVQ(out.Idx(group, 8), theirs)
+		VMOVQ(table.Idx(marks, 8), order)
+		VPSHUFB(order, changes, changes)
+		VPADDB(changes, theirs, theirs)
+		VMOVQ(theirs, out.Idx(group, 8))
+	})
+}
+
+// shuffles returns a table with an operand of VPSHUFB for each byte of a mask. Move says what becomes of the bit at some
+// place, which has so many set bits below it. All other bytes become zero.
+func shuffles(name string, move func(place, rank int) (to, from int)) Mem {
+	table := GLOBL(name, RODATA|NOPTR)
+	for marks := range 256 {
+		order, rank := [8]byte{0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80}, 0
+		for place := range 8 {
+			if marks>>place&1 == 1 {
+				to, from := move(place, rank)
+				order[to] = byte(from)
+				rank++
+			}
+		}
+		DATA(8*marks, U64(binary.LittleEndian.Uint64(order[:])))
+	}
+	address := Mem{Base: GP64()}
+	LEAQ(table, address.Base)
+	return address
+}
+
+// eachMarkedGroup emits the rest of a function. It runs body for each group of eight bytes that has marks, with the count of
+// the marks before, and returns the count of all. Taking eight lines at a time leaves one mispredicted branch in 512 bytes.
+func eachMarkedGroup(mask Mem, data []Mem, body func(group, marks, count Register)) {
+	lines, count, zero := Load(Param("lines"), GP64()), GP64(), YMM()
+	XORQ(count, count)
+	VPXOR(zero, zero, zero)
+	Label("lines")
+	marked, upper, empty := GP64(), GP64(), YMM()
+	VPCMPEQB(mask, zero, empty)
+	VPMOVMSKB(empty, marked.As32())
+	VPCMPEQB(mask.Offset(32), zero, empty)
+	VPMOVMSKB(empty, upper.As32())
+	SHLQ(U8(32), upper)
+	ORQ(upper, marked)
+	XORQ(I8(-1), marked)
+	JZ(LabelRef("next"))
+
+	Label("group")
+	group, marks := GP64(), GP64()
+	TZCNTQ(marked, group)
+	MOVBQZX(mask.Idx(group, 1), marks)
+	body(group, marks, count)
+	POPCNTQ(marks, marks)
+	ADDQ(marks, count)
+	BLSRQ(marked, marked)
+	JNZ(LabelRef("group"))
+
+	Label("next")
+	ADDQ(U8(lineLength), mask.Base)
+	for _, p := range data {
+		ADDQ(U32(8*lineLength), p.Base)
+	}
+	SUBQ(U8(8), lines)
+	JNZ(LabelRef("lines"))
+	VZEROUPPER()
+	Store(count, ReturnIndex(0))
 	RET()
 }
 
