@@ -23,7 +23,7 @@ func newSimCommand() *cobra.Command {
 			signal.Reset() // Runs leave nothing to clean up, so a signal may end the process at once.
 		},
 	}
-	cmd.AddCommand(newSimSearchCommand(), newSimReplayCommand(), newSimScaleCommand(), newSimTableCommand())
+	cmd.AddCommand(newSimSearchCommand(), newSimReplayCommand(), newSimScaleCommand(), newSimPeakCommand(), newSimTableCommand())
 	return cmd
 }
 

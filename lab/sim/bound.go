@@ -17,7 +17,11 @@ const bound = 1.3
 const (
 	silenceMargin = 3 * time.Second
 	restartMargin = time.Second
+	spotMargin    = time.Second
 )
+
+// spotSilence is how long a spot machine may be wholly silent, by promise 3.
+const spotSilence = 3 * time.Second
 
 // bill is what the origin has sent a site of one file, and what promise 3 does
 // not hold against it. Each excuse says why the promise does not apply,
@@ -229,6 +233,7 @@ type life struct {
 	cuts int // that it is on the far side of
 	// heard is when it last ran, unpaused and with no cut; ran is when it last had a process.
 	heard, ran time.Duration
+	reached    time.Duration // when its machine could last accept a connection
 	revived    time.Duration // when it last came back from the dead
 	// died is when its pieces were last written off; lasted is when its last process ended.
 	died, lasted time.Duration
@@ -257,7 +262,8 @@ func (w *world) reviewLives(s *place) {
 		if p != nil || (m.off && !l.exited) {
 			l.ran = w.now
 		}
-		if p != nil && p.running() && l.cuts == 0 {
+		vanished := m.vanished()
+		if p != nil && p.running() && l.cuts == 0 && !vanished {
 			if l.dead {
 				l.revived = w.now
 			}
@@ -267,7 +273,7 @@ func (w *world) reviewLives(s *place) {
 			m.watchPause()
 		}
 		// A leaver that restarts behind a cut has not returned.
-		if !l.dead && (w.overdue(l.heard, l.ran) || (l.left && w.overdue(l.heard, l.heard))) {
+		if !l.dead && (w.overdue(l.heard, l.ran) || (l.left && w.overdue(l.heard, l.heard)) || vanished) {
 			m.die()
 		}
 		if p != nil {
@@ -293,6 +299,19 @@ func (w *world) reviewLives(s *place) {
 // overdue reports whether a machine has been silent, or refused connections, for long enough to be dead.
 func (w *world) overdue(heard, ran time.Duration) bool {
 	return w.now-heard > w.DeadAfter-silenceMargin || w.now-ran > w.RestartGrace-restartMargin
+}
+
+// vanished reports whether a spot machine has been wholly silent for long enough to be dead. The site cannot tell a
+// machine that is off from one that is cut off from the majority.
+func (m *machine) vanished() bool {
+	l := &m.life
+	beyondACut := func(other *machine) bool {
+		return other.process != nil && other.process.core.Majority() && m.world.network.parts(m, other)
+	}
+	if !m.spot || !m.off && (len(m.world.network.cuts) == 0 || !slices.ContainsFunc(m.site.machines, beyondACut)) {
+		l.reached = m.world.now
+	}
+	return m.world.now-l.reached > spotSilence-spotMargin
 }
 
 // dieAgain writes off what a machine took while it counted as dead behind a cut,

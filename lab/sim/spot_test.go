@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/sim"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
-// Three lasting seeds are idle. Twelve spot machines ask together, and ten of them vanish.
+// Three lasting seeds are idle. Twelve spot machines ask together, and ten of them vanish. The simulation checks that only what
+// they alone had, or were receiving, is fetched again.
 func TestSpotMachinesThatVanishHoldUpNoSmallFile(t *testing.T) {
 	const seeds, spot = 3, 12
 	releases := [][]int64{{4 * sim.MiB, 4 * sim.MiB, 8 * sim.MiB}, slices.Repeat([]int64{600 << 10}, 30)}
@@ -30,25 +30,48 @@ func TestSpotMachinesThatVanishHoldUpNoSmallFile(t *testing.T) {
 	for seed, r := range results {
 		if r.Err != nil {
 			t.Errorf("seed %d: %v", seed, r.Err)
-		} else if wait := slices.Max(r.Waits); wait > 15*time.Second || r.WorstRatio > 1.3 {
-			bug = fmt.Errorf("seed %d: a survivor waited %s, and a file cost %.2f copies", seed, wait, r.WorstRatio)
+		} else if wait := slices.Max(r.Waits); wait > 10*time.Second {
+			bug = fmt.Errorf("seed %d: a survivor waited %s", seed, wait)
 		}
 	}
-	knownissue.Expect(t, bug)
+	wantNone(t, bug)
 }
 
 func TestASpotMachineThatVanishesWithTheOnlyCopyHoldsUpNoPull(t *testing.T) {
-	knownissue.Expect(t, inAnySeed(func(seed uint64) error {
-		s := story{nodes: 5, faults: []sim.Fault{fault(sim.PowerOff, 30, forGood, 4)}, pulls: map[int]float64{4: 2, 3: 31}}.scenario(seed)
-		s.Sites[0].Spot, s.DeadAfter = []int{3, 4}, time.Minute
-		r := sim.Run(s, nil)
-		if r.Err != nil {
-			t.Fatal(r.Err)
+	for seed := range uint64(4) {
+		r := sim.Run(onlyCopyOnSpot(seed, fault(sim.PowerOff, 30, forGood, 4)), nil)
+		if r.Err != nil || r.Longest > 15*time.Second {
+			t.Errorf("seed %d: the pull took %s; error: %v", seed, r.Longest, r.Err)
 		}
-		var bug error
-		if r.Longest > 15*time.Second {
-			bug = fmt.Errorf("the pull took %s", r.Longest)
+	}
+}
+
+// onlyCopyOnSpot has a spot machine fetch a file, and another ask for it a second after a fault at 30 s.
+func onlyCopyOnSpot(seed uint64, faults ...sim.Fault) sim.Scenario {
+	s := story{nodes: 5, faults: faults, pulls: map[int]float64{4: 2, 3: 31}}.scenario(seed)
+	s.Sites[0].Spot, s.DeadAfter = []int{3, 4}, time.Minute
+	return s
+}
+
+func TestASpotMachineThatIsNotWhollySilentForThreeSecondsCostsNoCopy(t *testing.T) {
+	for name, faults := range map[string][]sim.Fault{
+		"paused":                        {fault(sim.Pause, 30, 50, 4)},
+		"restarted":                     {fault(sim.Kill, 30, 34, 4)},
+		"briefly cut off":               {fault(sim.Split, 30, 31.8, 4)},
+		"cut off with the majority":     {fault(sim.Split, 30, 45, 0, 3)},
+		"while the coordinator is away": {fault(sim.Split, 30, 34, 4), fault(sim.Pause, 30.5, 33.5, 0, 1, 2)},
+	} {
+		if err := breach(t, 4, func(seed uint64) sim.Scenario { return onlyCopyOnSpot(seed, faults...) }); err != nil {
+			t.Errorf("%s: %v", name, err)
 		}
-		return bug
-	}))
+	}
+}
+
+// The file takes the origin several seconds, and the holder is back soon after the site has begun to fetch it again.
+func TestFetchingAgainStopsWhenASpotMachineReturns(t *testing.T) {
+	s := onlyCopyOnSpot(0, fault(sim.Split, 30, 34, 4))
+	s.Releases, s.Sites[0].Origin = [][]int64{{40 * sim.MiB}}, 2*sim.MiB
+	if r := sim.Run(s, nil); r.Err != nil || r.WorstRatio <= 1 || r.WorstRatio > 1.3 {
+		t.Errorf("it cost %.2f copies; error: %v", r.WorstRatio, r.Err)
+	}
 }

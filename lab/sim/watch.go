@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -43,7 +44,7 @@ func (w *world) watch() {
 // racesDeadline watches a run with a Deadline, and reports whether it has ended.
 func (w *world) racesDeadline() (ended bool) {
 	switch w.result.sample(w); {
-	case w.waiting == 0 && len(w.result.Waits) > 0:
+	case len(w.result.Waits) > 0 && !slices.ContainsFunc(w.machines, (*machine).waits):
 		w.stop()
 	case w.now > w.Deadline:
 		w.fail("%d pulls still wait", w.waiting)
@@ -52,6 +53,9 @@ func (w *world) racesDeadline() (ended bool) {
 	}
 	return true
 }
+
+// waits reports whether a machine has a pull that can make progress.
+func (m *machine) waits() bool { return len(m.pulls) > 0 && m.process != nil && m.process.pauses == 0 }
 
 // operatorWait is how long an operator takes to notice a site that has lost its majority.
 const operatorWait = 10 * time.Minute

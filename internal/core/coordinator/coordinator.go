@@ -239,6 +239,9 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.urgent = true
 	c.reviewPaused(now)
 	c.probe(now)
+	for _, m := range c.table.Watched() {
+		c.roster.Watch(now, m.Addr)
+	}
 	c.lookups.SetRegrouping(c.regrouping(now))
 	c.answerDownloads(now)
 	c.reviewSearches()
@@ -282,6 +285,7 @@ func (c *Coordinator) dispatch(now time.Time) {
 	if first == 0 || !c.coverage.TermAcknowledged() {
 		return
 	}
+	c.table.UnheardFetchers(now, func(m *availability.Member) { c.roster.Prompt(now, m.Addr) })
 	if round := c.replicas.confirmed(); first <= round && c.roster.Blocked(now) == "" {
 		c.table.Dispatch(now, round)
 	}

@@ -219,7 +219,8 @@ func (c *Coverage) hearTerm(now time.Time, term uint64) {
 	for _, m := range c.roster.members {
 		m.heard, m.reported = now, now
 		m.accounted = false
-		if m.presence == Dormant {
+		if m.presence == Dormant || m.vanished && !m.waived {
+			m.vanished = false
 			c.roster.changePresence(m, Silent)
 		}
 	}

@@ -89,6 +89,9 @@ func (r *Roster) noteHandshakes(now time.Time) {
 		if delivery.Accepted {
 			r.prober.noteAccepted(now, p.link.Peer())
 		}
+		if m != nil && delivery.Accepted {
+			m.answered = now
+		}
 		switch {
 		case m == nil || now.Sub(p.began) <= probeTimeout:
 		case delivery.Accepted:
@@ -114,7 +117,7 @@ func (r *Roster) judgeSilences(now time.Time) {
 	// Judging one may reorder the roster. Those that are present, and have been heard in time, need no judging.
 	var suspects, dead []*Entry
 	for m := range r.all {
-		if !m.Present() || m.exited() || now.Sub(m.heard) > silenceTimeout(r.intervalOf(m)) {
+		if !m.Present() || m.exited() || r.overdue(now, m) {
 			suspects = append(suspects, m)
 		}
 	}
@@ -133,12 +136,14 @@ func (r *Roster) judgeSilences(now time.Time) {
 				r.takeVote(now, m, wire.Addr{})
 				r.recount(now)
 			}
-		case now.Sub(m.heard) <= silentAfter && !m.exited():
+		case !r.overdue(now, m) && !m.exited() && !r.hasVanished(now, m):
 		case m.Addr == r.cfg.Self:
 			r.setPresence(m, Silent)
 		case r.isDead(now, m):
 			r.prober.noteVanished(m)
 			dead = append(dead, m)
+		case r.hasVanished(now, m):
+			r.writeOffVanished(m)
 		case !r.hasMajority && !m.waived && m.quietFor(now, r.cfg.SplitWait):
 			r.hangUp(m)
 			r.setPresence(m, Dead)

@@ -12,7 +12,7 @@ import (
 type Presence uint8
 
 // A member goes between Present and Silent any number of times, and in the end is Dead. One that is dead only to a
-// minority can become Present again.
+// minority, or as a spot machine that has vanished, can become Present again.
 const (
 	// Silent members may be alive, and may still hold their pieces.
 	Silent Presence = iota
@@ -100,6 +100,7 @@ type Entry struct {
 	accounted bool
 	// waived is set while a minority goes on without it; see Config.SplitWait. It stays in the roster, with its vote.
 	waived bool
+	watch
 	uplink uplink
 
 	progress      int64        // its link's, at the last tick
@@ -142,7 +143,7 @@ func (m *Entry) joining() bool { return m.Link != nil && m.nextHeartbeat.IsZero(
 
 // Paused reports whether the member is silent although its machine has held a connection open since it last reported.
 func (m *Entry) Paused() bool {
-	return !m.Present() && !m.exited() && !m.waived && m.accepting.After(m.reported)
+	return !m.Present() && !m.exited() && !m.waived && !m.vanished && m.accepting.After(m.reported)
 }
 
 // OutOfTouch reports whether the member is silent, with nothing to show that its daemon has stopped.
@@ -151,7 +152,7 @@ func (m *Entry) OutOfTouch() bool {
 }
 
 // writtenOff reports whether the coordinator goes on without a member that it still lists.
-func (m *Entry) writtenOff() bool { return m.waived || m.presence == Dormant }
+func (m *Entry) writtenOff() bool { return m.waived || m.vanished || m.presence == Dormant }
 
 // Edition returns the number of the roster that the member had when its session began.
 func (m *Entry) Edition() uint64 { return m.arrivedWith }
@@ -340,7 +341,7 @@ func (ms *memberSet) remove(m *Entry) {
 }
 
 func (ms *memberSet) setPresence(m *Entry, presence Presence) {
-	if m.presence == presence || (presence == Silent && (m.waived || m.presence == Dormant)) {
+	if m.presence == presence || (presence == Silent && m.writtenOff()) {
 		return
 	}
 	ms.changePresence(m, presence)

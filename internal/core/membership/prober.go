@@ -128,8 +128,8 @@ func (p *prober) noteAccepted(now time.Time, addr wire.Addr) {
 func (r *Roster) Returning(now time.Time) (returning bool) {
 	p := &r.prober
 	for addr, since := range p.vanished {
-		switch {
-		case r.isPresent(addr) || !slices.Contains(p.dead.fresh(), addr):
+		switch m := r.members[addr]; {
+		case r.isPresent(addr) || (m == nil || !m.vanished) && !slices.Contains(p.dead.fresh(), addr):
 			delete(p.vanished, addr)
 		case !since.IsZero() && now.Sub(since) < r.cfg.DeadAfter:
 			returning = true

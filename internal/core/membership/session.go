@@ -51,7 +51,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		r.line.confirm(func(c voteChange) bool { return c.addr == m.Addr })
 	}
 	m.left, m.accounted, m.waived, m.visiting = false, false, false, join.Leaving
-	m.arrivedWith = join.Edition
+	m.arrivedWith, m.watch = join.Edition, watch{}
 	r.edition.hear(join.Edition)
 	r.edition.heard = max(r.edition.heard, join.Edition)
 	if join.SteppedDown {
@@ -99,7 +99,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	r.mayBeRunning(m)
 	m.heard, m.reported, m.slept, m.reportsEvery = now, now, 0, m.interval
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
-	m.saving, m.prompted = report.Saving, false
+	m.saving, m.prompted, m.asked = report.Saving, false, time.Time{}
 	if m.stamp == m.sentStamp {
 		m.knows = m.cursor
 	}
@@ -130,7 +130,7 @@ func (r *Roster) noteArrivals(now time.Time) {
 		if m.Link == nil || m.Link.Progress() == m.progress {
 			continue
 		}
-		m.progress = m.Link.Progress()
+		m.progress, m.answered = m.Link.Progress(), now
 		if !m.Present() {
 			continue
 		}

@@ -4,7 +4,7 @@
 // The file has a heading, the roster's edition, and then one address on each line, with a prefix on the node's own, and
 // on those of members that are dead or have no vote. Each record of the directory of machines is a line of JSON. Each line has a
 // checksum, or a flipped bit could invent a member, for whom the site would wait. A damaged line is skipped, and the first
-// coordinator that the node joins supplies the missing member.
+// coordinator that the node joins supplies the missing member. A long roster keeps most of its lines in a second file (snapshot.go).
 package state
 
 import (
@@ -31,7 +31,7 @@ const (
 	sizeLine      = "size %d %d %d largest %d %d %d seed=%t secession %d %d"
 	machine       = "machine "
 	moreAway      = "more away"
-	abridged      = " abridged" // It ends the heading, since a damaged line must not make such a roster pass for a whole one.
+	abridged      = " abridged" // It is in the heading, since a damaged line must not make such a roster pass for a whole one.
 	dead          = "dead "
 	voteless      = "voteless "
 	unconfirmed   = "unconfirmed "
@@ -54,14 +54,25 @@ func readRoster(fsys vfs.FS, data string) (siteName string, record membership.Re
 	if _, err := fmt.Sscanf(heading, rosterHeading, &version, &siteName); err != nil {
 		return "", record, nil
 	}
-	record.Abridged = strings.HasSuffix(heading, abridged)
+	record.Abridged = strings.HasPrefix(marksOf(heading), abridged)
 	whole := true
+	var entries []string
 	for _, line := range lines[1:] {
 		if whole = whole && line.Intact; line.Intact {
-			readEntry(string(line.Text), &record)
+			entries = append(entries, string(line.Text))
 		}
 	}
-	if last := lines[len(lines)-1]; !last.Intact || string(last.Text) != endLine { // Any member may have a vote by now, and there may be more.
+	last := lines[len(lines)-1]
+	current := last.Intact && string(last.Text) == endLine
+	if s, err := readSnapshot(fsys, data, lines); err != nil {
+		return "", record, err
+	} else if s != nil {
+		entries, current = s.apply(entries), current && s.sound
+	}
+	for _, entry := range entries {
+		readEntry(entry, &record)
+	}
+	if !current { // Any member may have a vote by now, and there may be more.
 		record.Members, record.Voteless, record.Unconfirmed = record.Listed(), nil, nil
 		record.Edition.Peak, whole = 0, false
 	}
@@ -70,6 +81,9 @@ func readRoster(fsys vfs.FS, data string) (siteName string, record membership.Re
 	}
 	return siteName, record, nil
 }
+
+// marksOf returns what follows the site's name in a heading.
+func marksOf(heading string) string { return heading[strings.LastIndex(heading, `"`)+1:] }
 
 func readEntry(entry string, record *membership.Record) {
 	if addr, err := netip.ParseAddrPort(entry); err == nil && wire.ValidAddr(addr) { // Most lines are voters.
@@ -140,9 +154,18 @@ func LoadRoster(fsys vfs.FS, data, siteName string) (none membership.Record, _ e
 // WriteRoster replaces the roster in a data folder. If it cannot, and the old roster lacks voters, it spoils that roster's last
 // line. After a restart, the node would otherwise take the members that the file lists for the whole site.
 func WriteRoster(fsys vfs.FS, data, siteName string, record membership.Record) error {
-	lines, err := encodeRoster(siteName, record)
+	head, machines, err := encodeRoster(siteName, record)
+	write := func(freshSnapshot bool) error {
+		mark, body, err := condense(fsys, data, machines, freshSnapshot)
+		if err == nil {
+			_, err = rosterLog(fsys, data).Replace(joinLines(slices.Concat([]string{head[0] + mark}, head[1:], body, []string{endLine})))
+		}
+		return err
+	}
 	if err == nil {
-		_, err = rosterLog(fsys, data).Replace(lines)
+		if err = write(false); errcode.Is(err, errcode.NoSpace) { // The differences have outgrown their spare file.
+			err = write(true)
+		}
 	}
 	if err != nil {
 		of, saved, _ := readRoster(fsys, data)
@@ -153,39 +176,40 @@ func WriteRoster(fsys vfs.FS, data, siteName string, record membership.Record) e
 	return err
 }
 
-func encodeRoster(siteName string, record membership.Record) (text []byte, _ error) {
+// encodeRoster returns the lines about the site as a whole, and those about single machines, whose order does not matter.
+func encodeRoster(siteName string, record membership.Record) (head, machines []string, _ error) {
 	heading := fmt.Sprintf(rosterHeading, rosterVersion, siteName)
 	if record.Abridged {
 		heading += abridged
 	}
-	line := func(entry string) { text = records.AppendLine(text, entry) }
-	line(heading)
-	line(fmt.Sprintf(editionLine, record.Edition.Number, record.Edition.Peak))
-	write := func(prefix string, addrs []wire.Addr) {
-		for _, addr := range addrs {
-			line(prefix + addr.String())
-		}
+	size, largest := record.Edition.Size, record.Largest
+	head = []string{
+		heading,
+		fmt.Sprintf(editionLine, record.Edition.Number, record.Edition.Peak),
+		fmt.Sprintf(sizeLine, size.Voters, size.Seeds, size.Machines, largest.Voters, largest.Seeds, largest.Machines,
+			record.Seed, record.Edition.Secession.ID, record.Edition.Secession.Awaited),
 	}
 	if record.Self.IsValid() {
-		write(self, []wire.Addr{record.Self})
+		head = append(head, self+record.Self.String())
 	}
-	write("", record.Members)
-	write(voteless, record.Voteless)
-	write(unconfirmed, record.Unconfirmed)
-	write(dead, record.Dead)
-	size, largest := record.Edition.Size, record.Largest
-	line(fmt.Sprintf(sizeLine, size.Voters, size.Seeds, size.Machines, largest.Voters, largest.Seeds, largest.Machines,
-		record.Seed, record.Edition.Secession.ID, record.Edition.Secession.Awaited))
+	if record.Edition.Unnamed {
+		head = append(head, moreAway)
+	}
+	head = slices.Concat(head, prefixed(unconfirmed, record.Unconfirmed), prefixed(dead, record.Dead))
+	machines = slices.Concat(prefixed("", record.Members), prefixed(voteless, record.Voteless))
 	for _, m := range record.Machines {
 		encoded, err := json.Marshal(m)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		line(machine + string(encoded))
+		machines = append(machines, machine+string(encoded))
 	}
-	if record.Edition.Unnamed {
-		line(moreAway)
+	return head, machines, nil
+}
+
+func prefixed(prefix string, addrs []wire.Addr) (lines []string) {
+	for _, addr := range addrs {
+		lines = append(lines, prefix+addr.String())
 	}
-	line(endLine)
-	return text, nil
+	return lines
 }

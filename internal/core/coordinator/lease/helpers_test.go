@@ -59,6 +59,8 @@ type member struct {
 	receipt int64
 	// A hung member works no leases, and a cut-off one trades no pieces.
 	hung, cutOff bool
+	// A paused member sends no report when it is asked for one.
+	paused bool
 	// dismissed is set once it has been told to stop helping.
 	dismissed bool
 }
@@ -137,6 +139,11 @@ func (s *site) plan() {
 }
 
 func (s *site) dispatch() {
+	s.UnheardFetchers(s.now, func(asked *availability.Member) {
+		if !s.members[slices.IndexFunc(s.members, func(m *member) bool { return m.Member == asked })].paused {
+			asked.Reported = s.now
+		}
+	})
 	_, round := s.Drafts()
 	s.Dispatch(s.now, round)
 }

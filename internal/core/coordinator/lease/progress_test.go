@@ -1,7 +1,6 @@
 package lease_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // cancel ends a member's pull of a file.
@@ -232,19 +230,19 @@ func TestOfALongLeaseOnlyWhatASocketHoldsIsWaitedFor(t *testing.T) {
 	}
 }
 
-// The fetchers are paused with their leases in their sockets, so the origin has sent none of those pieces.
-func TestLeasesThatPausedFetchersHadNotBegunHoldUpNoPull(t *testing.T) {
-	const pieces = 16
-	s, file := newSite(5), wiretest.Key(1, pieces)
-	s.want(file, s.members[:2]...)
-	s.plan()
-	s.silence(s.members[0])
-	s.silence(s.members[1])
-	s.want(file, s.members[2:]...)
-	s.pass(30 * time.Second)
-	var bug error
-	if held := s.members[2].held[file]; !held.All() {
-		bug = fmt.Errorf("after 30 s the others have %d pieces of %d", held.Count(), pieces)
+// The first askers are paused, and the coordinator has yet to miss them when it plans their leases.
+func TestFetchersThatArePausedUnnoticedHoldUpNoPull(t *testing.T) {
+	for _, pieces := range []int{1, 16} {
+		s, file := newSite(5), wiretest.Key(1, pieces)
+		s.want(file, s.members[:2]...)
+		s.members[0].paused, s.members[1].paused = true, true
+		s.plan()
+		s.silence(s.members[0])
+		s.silence(s.members[1])
+		s.want(file, s.members[2:]...)
+		s.pass(2 * time.Second)
+		if held := s.members[2].held[file]; !held.All() || s.asked > pieces {
+			t.Errorf("the others have %d pieces of %d, after %d leases", held.Count(), pieces, s.asked)
+		}
 	}
-	knownissue.Expect(t, bug)
 }

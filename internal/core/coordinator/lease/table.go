@@ -9,7 +9,7 @@
 //   - it fills the links from other sites (import.go, pool.go, relay.go, sharing.go), except from those that send
 //     wrong pieces (provenance.go), and over the paths that work (paths.go);
 //   - it fills the origin link, choosing the file (origin.go), the pieces (offer.go), and then the fetcher (fetcher.go,
-//     uploaders.go);
+//     uploaders.go), which has to show that it is running (watched.go);
 //   - it has a file with the wrong digest compared with the origin (audit.go);
 //   - it tells the members why a file is not moving (notice.go, holdup.go).
 //
@@ -156,11 +156,11 @@ func (t *Table) NewRound() uint64 {
 
 // Dispatch sends the leases that were drafted up to a round. Call it only once every replica has that round's budget.
 // Then no byte leaves the origin that the next coordinator does not know of, even if this one has been cut off and does
-// not know it yet.
+// not know it yet. Drafts whose fetchers have not been heard stay behind; see UnheardFetchers.
 func (t *Table) Dispatch(now time.Time, round uint64) {
 	var waited time.Duration
 	for _, l := range t.leases {
-		if l.draft() && l.round <= round {
+		if l.draft() && l.round <= round && !l.awaitsFetcher(now) {
 			l.crowding = t.crowding(l)
 			waited = max(waited, now.Sub(l.granted))
 			l.round = 0
