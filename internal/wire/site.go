@@ -473,8 +473,9 @@ type ReplicateAck struct {
 // Account is what a file has cost the origin. An empty one deletes the file from the replica's copy.
 type Account struct {
 	Key source.Key `cbor:"1,keyasint"`
-	// Paid are the pieces that a member who is not dead may hold.
-	Paid Bits `cbor:"2,keyasint,omitempty"`
+	// Paid are the pieces that a member who is not dead may hold, other than through the leases in Leased.
+	Paid   Bits     `cbor:"2,keyasint,omitempty"`
+	Leased []Leased `cbor:"7,keyasint,omitempty"`
 	// Spent is the slack used up, in bytes.
 	Spent int64 `cbor:"3,keyasint,omitzero"`
 	// Audited is how many pieces from the start an audit has found equal to the origin's, while the file is doubted.
@@ -482,6 +483,14 @@ type Account struct {
 	// Holder, if set, is a member that has the whole file, or else the pieces in Held.
 	Holder Tag  `cbor:"5,keyasint,omitzero"`
 	Held   Bits `cbor:"6,keyasint,omitempty"`
+}
+
+// Leased is a lease on the origin that may have been sent.
+type Leased struct {
+	// To is the fetcher, or zero for a helper, which keeps too little to show later what it was sent.
+	To    Tag `cbor:"1,keyasint,omitzero"`
+	First int `cbor:"2,keyasint,omitzero"`
+	Count int `cbor:"3,keyasint"`
 }
 
 // Effort is what some bytes of one file weigh when a link is shared out. However few they are they take a request, and

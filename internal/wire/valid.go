@@ -42,7 +42,7 @@ func valid(m Message) bool {
 	case *Introduce:
 		return all(m.Peers, validAddr) && all(m.Partners, validAddr) && all(m.Outside, validAddr)
 	case *ReplicateBudget:
-		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 && a.Audited >= 0 }) &&
+		return all(m.Accounts, Account.valid) &&
 			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid)
 	case *InventoryRequest:
 		return len(m.Keys) <= MaxInventoryKeys
@@ -171,3 +171,8 @@ func all[T any](items []T, ok func(T) bool) bool {
 }
 
 func (r Receipt) valid() bool { return r.Key.Valid() && r.Spent >= 0 }
+
+func (a Account) valid() bool {
+	inFile := func(l Leased) bool { return l.First >= 0 && l.Count > 0 && l.Count <= a.Key.Layout().Pieces()-l.First }
+	return a.Key.Valid() && a.Spent >= 0 && a.Audited >= 0 && all(a.Leased, inFile)
+}

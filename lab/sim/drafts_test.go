@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/sim"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // Node 3 is a replica, and has no file. Leases wait for it to confirm them, and the coordinator stops before it has sent them.
@@ -26,5 +25,5 @@ func TestLeasesThatWereNeverSentHoldUpNoPull(t *testing.T) {
 			bug = fmt.Errorf("seed %d: a pull took %s", seed, r.Longest)
 		}
 	}
-	knownissue.Expect(t, bug)
+	wantNone(t, bug)
 }

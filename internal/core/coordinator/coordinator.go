@@ -137,6 +137,16 @@ func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
 	c.tracker.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
 	c.tracker.Credit(replica, c.members())
 	c.table.Shun(c.now, replica.Shunned...)
+	for m := range c.roster.All() {
+		c.settleInheritedLeases(m)
+	}
+}
+
+// settleInheritedLeases lets a member's own word replace an earlier coordinator's leases to it, if that can be relied on.
+func (c *Coordinator) settleInheritedLeases(m *membership.Entry) {
+	if c.coverage.Accounts(m) {
+		c.table.Book().Accounted(wire.Tag(c.tracker.Member(m.Addr).Rank))
+	}
 }
 
 func (c *Coordinator) members() (addrs []wire.Addr) {

@@ -49,6 +49,7 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 	meeting.rescueAll()
 	if first {
 		c.table.Adopt(c.now, m, r.Leases)
+		c.settleInheritedLeases(from)
 	}
 	c.reviewReceipts(from.Link, r.Receipts)
 	for _, lent := range r.Lent {

@@ -227,9 +227,9 @@ func (c *Coverage) hearTerm(now time.Time, term uint64) {
 }
 
 // hearJoin takes the start of a session. A node that is behind, or knows of no term, may have lost its memory.
-func (c *Coverage) hearJoin(now time.Time, join *wire.Join) {
+func (c *Coverage) hearJoin(now time.Time, m *Entry, join *wire.Join) {
 	c.hearTerm(now, join.Term)
-	if join.Behind || join.Term == 0 {
+	if m.forgetful = join.Behind || join.Term == 0; m.forgetful {
 		c.restarted(join.Member)
 	}
 }
@@ -243,6 +243,10 @@ func (c *Coverage) hearReport(m *Entry, term uint64, first bool) {
 		c.reported[m.Addr] = term
 	}
 }
+
+// Accounts reports whether a member's reports show all that any earlier coordinator has leased to it: it has reported since the last
+// gap, and did not join with a fresh memory.
+func (c *Coverage) Accounts(m *Entry) bool { return m.Present() && c.hasReported(m) && !m.forgetful }
 
 func (c *Coverage) hasReported(m *Entry) bool {
 	_, ok := c.reported[m.Addr]

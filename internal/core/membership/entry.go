@@ -68,6 +68,8 @@ type Entry struct {
 	tenure   wire.Tenure // as in wire.Join
 	formerly wire.Addr   // as in wire.Join
 	newcomer bool        // it has its vote from this coordinator
+	// forgetful is set if it may have lost its memory just before its latest session.
+	forgetful bool
 	// returnedTo is the ID of a secession that has yet to count its return, or zero.
 	returnedTo uint64
 

@@ -35,7 +35,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.acquainted = join.Acquainted && m.role != nonVoter
 	r.hangUp(m)
 	r.hungUp(now)
-	r.coverage.hearJoin(now, join)
+	r.coverage.hearJoin(now, m, join)
 	if r.abridged && m.role == nonVoter && join.Tenure.Member && !join.Voteless { // It is one of the unnamed.
 		r.addVoter(now, m.Addr)
 	}

@@ -42,7 +42,7 @@ func (r *Roster) Watch(now time.Time, addr wire.Addr) {
 func (r *Roster) Prompt(now time.Time, addr wire.Addr) {
 	if m := r.members[addr]; m != nil && m.Present() && m.asked.IsZero() {
 		m.asked, m.prompted = now, true
-		r.sendHeartbeat(m)
+		r.beat(now, m)
 	}
 }
 

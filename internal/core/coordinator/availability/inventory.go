@@ -239,7 +239,8 @@ func (t *Tracker) forgetEarlierFiles() {
 
 // Inherit takes an earlier coordinator's record of the site's files. Alive says whether an address is in the roster.
 func (t *Tracker) Inherit(replica *wire.ReplicateBudget, alive func(wire.Addr) bool) {
-	// A member may have finished any of these files since the copy was made, and would then not report it.
+	// A member may have finished any of these files since the copy was made, and would then not report it. A file that
+	// only its leases would make whole is looked for too, but is paid only as the budget says.
 	for _, a := range replica.Accounts {
 		t.remember(wire.FingerprintOf(a.Key), a.Paid.Unpack(a.Key.Layout().Pieces()).All())
 	}

@@ -32,12 +32,14 @@ const (
 // lists it, or pieces of it are lent.
 type Book struct {
 	tracker  *availability.Tracker
-	leased   func(*availability.File) *bitset.BitSet
+	leased   func(source.Key) []wire.Leased
 	accounts map[source.Key]*account
 	lent     map[source.Key]*lentRecord
 	newLoans []wire.LentPieces
 	// inheritance is the memory that the inherited accounts take; see maxInheritance.
 	inheritance int
+	// leasedTo has the files with inherited leases, by fetcher.
+	leasedTo map[wire.Tag][]source.Key
 	// touched are the files whose accounts have changed for another reason than a member's report.
 	touched []source.Key
 	// stored are the accounts that are open only because slack was spent on a file that a member may still store.
@@ -53,18 +55,19 @@ type account struct {
 	spent int64
 	// certain is the value that spent had when the budget was last known to be current.
 	certain int64
-	// inherited are the pieces that the last coordinator counted as paid, or nil.
-	inherited *bitset.BitSet
-	trail     trail
+	// inherited are the pieces that the last coordinator counted as paid, or nil. So did it those of inheritedLeases.
+	inherited       *bitset.BitSet
+	inheritedLeases []wire.Leased
+	trail           trail
 	// audited is as in wire.Account.
 	audited int
 }
 
-// NewBook returns an empty book. Leased returns a new set of a file's pieces that
-// are under leases on the origin, lapsed ones included; call Touch when that changes.
-func NewBook(c *availability.Tracker, leased func(*availability.File) *bitset.BitSet) *Book {
+// NewBook returns an empty book. Leased returns a new list of a file's leases on the origin, lapsed ones included; call Touch when
+// that changes.
+func NewBook(c *availability.Tracker, leased func(source.Key) []wire.Leased) *Book {
 	return &Book{
-		tracker: c, leased: leased, lent: map[source.Key]*lentRecord{},
+		tracker: c, leased: leased, lent: map[source.Key]*lentRecord{}, leasedTo: map[wire.Tag][]source.Key{},
 		accounts: map[source.Key]*account{}, stored: map[source.Key]struct{}{}, receipts: map[source.Key]int64{},
 	}
 }
@@ -138,6 +141,7 @@ func (b *Book) Inherit(accounts []wire.Account) {
 		a.spent = max(a.spent, spent)
 		a.certain = max(a.certain, spent)
 		a.inherited = paid
+		b.inheritLeases(a, inherited)
 		a.audited = max(a.audited, inherited.Audited)
 		b.Touch(inherited.Key)
 	}
@@ -147,9 +151,10 @@ func (b *Book) Inherit(accounts []wire.Account) {
 // inherited lists are dropped.
 func (b *Book) Disinherit() {
 	b.inheritance = 0
+	clear(b.leasedTo)
 	for key, a := range b.accounts {
 		if a.inherited != nil {
-			a.inherited = nil
+			a.inherited, a.inheritedLeases = nil, nil
 			b.Touch(key)
 		}
 	}
@@ -210,12 +215,14 @@ func (b *Book) Changed() []wire.Account {
 		switch unreported := b.unreported(key); {
 		case f != nil:
 			a = b.open(key)
-			account := wire.Account{Key: key, Paid: wire.Pack(b.paid(f)), Spent: a.spent, Audited: a.audited}
+			account := wire.Account{Key: key, Paid: wire.Pack(b.held(f)), Leased: b.leases(key), Spent: a.spent, Audited: a.audited}
 			account.Holder, account.Held = f.ChiefHolder()
 			accounts = append(accounts, account)
 		case unreported != nil:
 			a = b.open(key)
-			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(unreported), Spent: a.spent, Audited: a.audited})
+			accounts = append(accounts, wire.Account{
+				Key: key, Paid: wire.Pack(unreported), Leased: slices.Clone(a.inheritedLeases), Spent: a.spent, Audited: a.audited,
+			})
 		case a != nil && a.spent > 0 && b.tracker.MayStore(key):
 			b.stored[key] = struct{}{}
 			accounts = append(accounts, wire.Account{Key: key, Spent: a.spent})
@@ -229,8 +236,20 @@ func (b *Book) Changed() []wire.Account {
 
 // paid returns the pieces that a member who is not dead may hold.
 func (b *Book) paid(f *availability.File) *bitset.BitSet {
+	paid := b.held(f)
+	addLeased(paid, b.leases(f.Key)...)
+	return paid
+}
+
+// leases returns a new list of a file's own and inherited leases.
+func (b *Book) leases(key source.Key) []wire.Leased {
+	return append(b.leased(key), b.open(key).inheritedLeases...)
+}
+
+// held is paid, less what only leases may have brought.
+func (b *Book) held(f *availability.File) *bitset.BitSet {
 	a := b.open(f.Key)
-	paid := b.leased(f)
+	paid := f.None()
 	if f.MayBeStored() {
 		return paid.SetAll()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -28,7 +29,7 @@ type site struct {
 
 func newSite(holding wire.Holding) *site {
 	c := availability.New()
-	s := &site{budget.NewBook(c, (*availability.File).None), c, c.Member(wiretest.Addr(1)), c.Member(wiretest.Addr(2))}
+	s := &site{budget.NewBook(c, func(source.Key) []wire.Leased { return nil }), c, c.Member(wiretest.Addr(1)), c.Member(wiretest.Addr(2))}
 	c.SetPresent(s.holder, true)
 	c.SetPresent(s.wanter, true)
 	c.Update(s.holder, holding)

@@ -42,7 +42,7 @@ func (c *Copy) Update(m *wire.ReplicateBudget) {
 	for _, a := range m.Accounts {
 		c.words -= words(c.accounts[a.Key])
 		delete(c.accounts, a.Key)
-		open := a.Paid != nil || a.Spent != 0
+		open := a.Paid != nil || a.Leased != nil || a.Spent != 0
 		if open && len(c.accounts) < maxAccounts && c.words+words(a) <= maxPaidWords {
 			c.accounts[a.Key] = a
 			c.words += words(a)
@@ -50,7 +50,7 @@ func (c *Copy) Update(m *wire.ReplicateBudget) {
 	}
 }
 
-func words(a wire.Account) int { return len(a.Paid) + len(a.Held) }
+func words(a wire.Account) int { return len(a.Paid) + len(a.Held) + 3*len(a.Leased) }
 
 func (c *Copy) updateStored(update *wire.StoredFiles) {
 	c.paused = update.Paused
@@ -109,7 +109,7 @@ func (c *Copy) Spent(key source.Key) int64 { return c.accounts[key].Spent }
 func (c *Copy) Lacks(a wire.Account) bool {
 	have := c.accounts[a.Key]
 	return have.Spent != a.Spent || have.Audited != a.Audited || !slices.Equal(have.Paid, a.Paid) ||
-		have.Holder != a.Holder || !slices.Equal(have.Held, a.Held)
+		have.Holder != a.Holder || !slices.Equal(have.Held, a.Held) || !slices.Equal(have.Leased, a.Leased)
 }
 
 // List returns the open accounts, in order.

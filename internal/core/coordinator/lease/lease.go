@@ -8,6 +8,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -111,6 +112,18 @@ func (t *Table) leased(f *availability.File, match func(*lease) bool) *bitset.Bi
 		}
 	}
 	return pieces
+}
+
+// onOrigin returns a new list of a file's leases on the origin.
+func (t *Table) onOrigin(key source.Key) (list []wire.Leased) {
+	for _, l := range t.leasesOf[key] {
+		if l.fetches() && l.Source != nil {
+			list = append(list, wire.Leased{First: l.First, Count: l.Count})
+		} else if l.fetches() {
+			list = append(list, wire.Leased{To: wire.Tag(l.to.Rank), First: l.First, Count: l.Count})
+		}
+	}
+	return list
 }
 
 // take removes the leases that match, and returns them.

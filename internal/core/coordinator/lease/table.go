@@ -25,8 +25,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
@@ -119,7 +117,7 @@ func New(cfg Config) *Table {
 		origin: newOriginLink(cfg.OriginRate), imports: map[string]*importLink{},
 		helpers: newHelpers(), unstaffed: map[source.Key]bool{},
 	}
-	t.book = budget.NewBook(cfg.Tracker, func(f *availability.File) *bitset.BitSet { return t.leased(f, (*lease).fetches) })
+	t.book = budget.NewBook(cfg.Tracker, t.onOrigin)
 	for _, site := range cfg.Sites {
 		site.Failing = func() []wire.Addr { return t.importLink(site.Name).paths.suppliers() }
 	}
