@@ -15,6 +15,8 @@ const (
 	initialSpread   = 500 * time.Millisecond
 	// shortlist is how many candidates for a lease are compared, if one of them is sound.
 	shortlist = 256
+	// maxTinyLeases is how many leases a member may have, and still be preferred for the next tiny file.
+	maxTinyLeases = 32
 	// spotHandicap is how many leases a lasting machine gets before a spot machine gets any. Spot machines vanish
 	// together, and the slack could not replace all that they were fetching.
 	spotHandicap = 2 * uplink.MinSlots
@@ -175,19 +177,28 @@ func (p *plan) choose(
 }
 
 // loads returns how many leases each member has, for choosing the fetcher of a file. A tiny file has no slack, so if
-// its fetcher falls silent the whole release waits. To make that less likely, the tiny files that accompany large ones
-// all go to one member: its load counts as -1 for as long as it keeps up.
+// its fetcher falls silent the whole release waits. To make that less likely, tiny files go to as few members as can fill
+// the link: the load of one that is fetching some counts as -1, for as long as it keeps up and has room.
 func (p *plan) loads(n *need) map[*availability.Member]int {
 	load := map[*availability.Member]int{}
 	for _, l := range p.leases {
 		load[l.to]++
 	}
-	if !n.Key.Tiny() || !p.anyLarge {
+	if !n.Key.Tiny() {
 		return load
 	}
-	late := func(l *lease) bool { return l.to == p.tinyFetcher && (l.lapsed || p.lateness(l) > 0) }
-	if p.tinyFetcher != nil && load[p.tinyFetcher] < uplink.MinSlots && !slices.ContainsFunc(p.leases, late) {
-		load[p.tinyFetcher] = -1
+	slots, tiny := map[*availability.Member]float64{}, map[*availability.Member]bool{p.tinyFetcher: true}
+	for _, l := range p.leases {
+		slots[l.to] += p.route(l).Load(l.Bytes())
+		if l.lapsed || p.lateness(l) > 0 {
+			slots[l.to] = uplink.MinSlots
+		}
+		tiny[l.to] = tiny[l.to] || l.fetches() && l.Key.Tiny()
+	}
+	for m := range tiny {
+		if tiny[m] && m != nil && load[m] < maxTinyLeases && slots[m] < uplink.MinSlots-1 {
+			load[m] = -1
+		}
 	}
 	return load
 }

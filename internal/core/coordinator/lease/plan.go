@@ -51,7 +51,6 @@ type plan struct {
 	lent         []*need // the files that only other sites want
 	remaining    remaining
 	lacking      int64 // bytes, summed over the needs
-	anyLarge     bool  // some need is not a tiny file
 	drafted      bool
 	originGrants int
 	suspect      map[string]bool // by site; see shuns
@@ -83,7 +82,6 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 		n := p.assess(f)
 		p.needs = append(p.needs, n)
 		p.lacking += n.Bytes(n.lacking)
-		p.anyLarge = p.anyLarge || !n.Key.Tiny()
 	}
 	p.suspect = p.suspects()
 	for _, n := range p.needs {
