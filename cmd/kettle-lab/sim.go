@@ -23,7 +23,8 @@ func newSimCommand() *cobra.Command {
 			signal.Reset() // Runs leave nothing to clean up, so a signal may end the process at once.
 		},
 	}
-	cmd.AddCommand(newSimSearchCommand(), newSimReplayCommand(), newSimScaleCommand(), newSimPeakCommand(), newSimTableCommand())
+	cmd.AddCommand(newSimSearchCommand(), newSimReplayCommand(), newSimScaleCommand(), newSimPeakCommand(), newSimSitesCommand(),
+		newSimTableCommand())
 	return cmd
 }
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -48,9 +50,22 @@ func Crowds(nodes int, costs Processors) []Crowd {
 	}
 	spot := replace(Destroy)
 	spot.Sites[0].Spot = numbers(nodes/5, spot.Sites[0].Nodes)
+	rush := cold
+	rush.BootSpread = 6 * time.Second
+	// withCoordinator also loses the first in line, and has the rest fall silent over three seconds.
+	withCoordinator := func(s Scenario) Scenario {
+		loss := s.Faults[0]
+		s.Faults = []Fault{{Kind: Destroy, Aim: Coordinator, Count: 1, Progress: loss.Progress, For: Forever}}
+		for wave := range slices.Chunk(loss.Victims, len(loss.Victims)/4+1) {
+			s.Faults = append(s.Faults, Fault{Kind: Destroy, Victims: wave, Progress: loss.Progress, Delay: loss.Delay, For: Forever})
+			loss.Delay += time.Second
+		}
+		return s
+	}
 	return []Crowd{
 		{"settled", base()},
 		{"cold-start", cold},
+		{"rush", rush},
 		{"three-quarters-join", joining},
 		{"coordinator-killed", lose(Kill, Coordinator, 1)},
 		{"coordinator-silent", lose(PowerOff, Coordinator, 1)},
@@ -59,6 +74,8 @@ func Crowds(nodes int, costs Processors) []Crowd {
 		{"most-killed-and-replaced", replace(Kill)},
 		{"most-silent-and-replaced", replace(Destroy)},
 		{"spot-silent-and-replaced", spot},
+		{"most-and-coordinator", withCoordinator(replace(Destroy))},
+		{"spot-and-coordinator", withCoordinator(spot)},
 	}
 }
 
@@ -70,6 +87,8 @@ type Turmoil struct {
 	Sessions, Handshakes int
 	// OriginIdle is the longest that the origin link was idle, between its first byte and its last.
 	OriginIdle time.Duration
+	// OriginStart is how long after the first pull that first byte came.
+	OriginStart time.Duration
 
 	originBusyUntil time.Duration
 }
@@ -87,6 +106,8 @@ func (t *Turmoil) sample(w *world) {
 	if until := s.hub.link.busyUntil; until != t.originBusyUntil {
 		if t.originBusyUntil > 0 {
 			t.OriginIdle = max(t.OriginIdle, w.now-t.originBusyUntil)
+		} else {
+			t.OriginStart = w.now - slices.MinFunc(w.Pulls, func(a, b Pull) int { return cmp.Compare(a.At, b.At) }).At
 		}
 		t.originBusyUntil = until
 	}

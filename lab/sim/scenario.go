@@ -231,4 +231,11 @@ func (f Fault) String() string {
 	return fmt.Sprintf("%s, site %s, %s, at %s + %s, for %s", f.Kind, siteName(f.Site), whom, start, f.Delay, length)
 }
 
-func siteName(i int) string { return string(rune('a' + i)) }
+// siteName returns a to z, and then aa, ab and so on.
+func siteName(i int) string {
+	const letters = 26
+	if i < letters {
+		return string(rune('a' + i))
+	}
+	return siteName(i/letters-1) + siteName(i%letters)
+}

@@ -305,7 +305,7 @@ func (c *Coordinator) dispatch(now time.Time) {
 // later, by dispatch.
 func (c *Coordinator) plan(now time.Time) {
 	successors := c.replicas.candidates()
-	if c.replicas.dismiss(successors) {
+	if c.replicas.dismiss(successors, c.table.NewRound) {
 		c.coverage.ReplicaLost()
 	}
 	c.coverage.Review(now, c.table.Book())

@@ -40,6 +40,8 @@ type replica struct {
 	link      wire.Link
 	confirmed uint64
 	upToDate  time.Time // when it last confirmed a round, or had none to confirm
+	// dropRound is set once it has been told to drop its copy, and is the round by which it confirms that. It gets no more updates.
+	dropRound uint64
 }
 
 // candidates returns the members that should be replicas now, in order of succession.
@@ -54,21 +56,32 @@ func (rs *replicas) candidates() []*membership.Entry {
 	return members[:min(len(members), replicaCount)]
 }
 
-// dismiss drops the replicas that are no longer candidates, and reports whether there were any. Their copies are out of
-// date from now on, and they may not know it.
-func (rs *replicas) dismiss(candidates []*membership.Entry) bool {
-	before := len(rs.members)
-	rs.members = slices.DeleteFunc(rs.members, func(r replica) bool {
-		if slices.ContainsFunc(candidates, func(m *membership.Entry) bool { return m.Link == r.link }) {
-			return false
-		}
-		// A replica that has fallen silent keeps its copy, because it may be about to take over.
-		if m := rs.roster.Sender(r.link); m != nil && m.Present() {
+// dismiss drops the replicas that are no longer candidates. It reports whether any may be left with a copy that is out of date from
+// now on, which a new term must outdate.
+//
+// In a large site a term takes a report from thousands, and in a rush of joins the head of the line changes sooner than that. So
+// there a replica that answers is asked to confirm that it has dropped its copy, in a round of its own. Later leases wait for that.
+func (rs *replicas) dismiss(candidates []*membership.Entry, newRound func() uint64) (lost bool) {
+	var kept []replica
+	for _, r := range rs.members {
+		m := rs.roster.Sender(r.link)
+		present := m != nil && m.Present()
+		switch answers := present && !slices.Contains(rs.unresponsive, r.link); {
+		case r.dropRound != 0 && answers, r.dropRound == 0 && slices.Contains(candidates, m):
+			kept = append(kept, r)
+		case answers && rs.roster.Large():
+			r.dropRound = newRound()
+			r.link.Send(&wire.ReplicateBudget{Reset: true, Round: r.dropRound})
+			kept = append(kept, r)
+		case present:
 			r.link.Send(&wire.ReplicateBudget{Reset: true})
+			lost = true
+		default: // A replica that has fallen silent keeps its copy, because it may be about to take over.
+			lost = true
 		}
-		return true
-	})
-	return len(rs.members) < before
+	}
+	rs.members = kept
+	return lost
 }
 
 // update sends the replicas what is new in an update, and the whole budget to the candidates that have no copy yet.
@@ -79,13 +92,13 @@ func (rs *replicas) update(now time.Time, candidates []*membership.Entry, update
 	rs.sent.Update(update)
 	rs.asked = max(rs.asked, update.Round)
 	for _, m := range candidates {
-		if !slices.ContainsFunc(rs.members, func(r replica) bool { return r.link == m.Link }) {
+		if i := slices.IndexFunc(rs.members, func(r replica) bool { return r.link == m.Link }); i < 0 {
 			rs.members = append(rs.members, replica{link: m.Link, upToDate: now})
 			m.Link.Send(&wire.ReplicateBudget{
 				Reset: true, Term: update.Term, Accounts: rs.sent.List(), Stored: rs.sent.Stored(), Round: update.Round,
 				Lent: update.Lent, Shunned: update.Shunned,
 			})
-		} else if changed {
+		} else if changed && rs.members[i].dropRound == 0 {
 			m.Link.Send(update)
 		}
 	}
@@ -99,6 +112,7 @@ func (rs *replicas) confirm(now time.Time, link wire.Link, round uint64) {
 			rs.members[i].upToDate = now
 		}
 	}
+	rs.members = slices.DeleteFunc(rs.members, func(r replica) bool { return r.dropRound != 0 && r.confirmed >= r.dropRound })
 }
 
 // confirmed returns the last round that every replica has. All of them are needed, because if the site splits, any one

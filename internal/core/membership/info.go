@@ -97,7 +97,7 @@ func (e *Election) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordina
 	e.probes.answered(now, link)
 	if theirs.Ask {
 		e.askers.add(link)
-		link.Send(e.answer())
+		link.Send(e.answer(link.Peer()))
 	}
 	switch {
 	case e.roster != nil:
@@ -135,7 +135,7 @@ func (a *askers) inOrder() []wire.Link {
 // tellAskers tells the nodes that have asked whom this node follows that the answer has changed.
 func (e *Election) tellAskers() {
 	for _, link := range e.askers.inOrder() {
-		link.Send(e.answer())
+		link.Send(e.answer(link.Peer()))
 	}
 }
 

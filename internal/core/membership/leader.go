@@ -173,9 +173,9 @@ func (e *Election) offer(leader wire.Addr) *wire.CoordinatorInfo {
 }
 
 // answer returns what to tell a node that asks whom this one follows. In a crowded site it names a leader: this node if it has
-// room, or its own, or else each of the stewards in turn.
-func (e *Election) answer() *wire.CoordinatorInfo {
-	if e.search != nil || e.SiteSize() <= e.cfg.crowd() {
+// room, or its own, or else each of the stewards in turn. A node that is about to be a steward gets none, or it would have to join twice.
+func (e *Election) answer(asker wire.Addr) *wire.CoordinatorInfo {
+	if e.search != nil || e.SiteSize() <= e.cfg.crowd() || e.wouldBeSteward(asker) {
 		return e.Info()
 	}
 	fit := e.leaving == staying && !e.cfg.isDoor(e.cfg.Self) && !slices.Contains(e.session.heartbeat.Slow, e.cfg.Self)
@@ -197,6 +197,16 @@ func (e *Election) answer() *wire.CoordinatorInfo {
 	}
 	e.referrals++
 	return e.offer(leaders[e.referrals%len(leaders)])
+}
+
+// wouldBeSteward reports whether a newcomer would be among the first in line, as far as this node knows the line.
+func (e *Election) wouldBeSteward(addr wire.Addr) bool {
+	known := &e.memory.line
+	if e.roster != nil {
+		known = &e.roster.line
+	}
+	ahead, listed := known.place(addr)
+	return !listed && ahead < e.cfg.stewards() && known.size() > e.cfg.stewards()
 }
 
 // Leader returns the node through which this one has its session, if any.

@@ -30,6 +30,9 @@ type stewardship struct {
 // large reports whether only some of the members are stewards.
 func (r *Roster) large() bool { return r.abridged || len(r.members) > r.cfg.head() }
 
+// Large reports whether the site has members that are no stewards.
+func (r *Roster) Large() bool { return r.large() }
+
 // Stewards returns the present members that keep the whole roster, the first in line first.
 func (r *Roster) Stewards() []*Entry {
 	if !r.large() {
