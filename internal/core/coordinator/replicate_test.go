@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +18,9 @@ func TestThreeSuccessorsKnowOfALeaseBeforeItIsSent(t *testing.T) {
 		for _, l := range fetcher.leases {
 			for i, m := range o.members {
 				accounts := m.copy.List()
-				knows := len(accounts) == 1 && accounts[0].Paid.Unpack(pieces).Test(uint(l.First))
+				knows := len(accounts) == 1 && slices.ContainsFunc(accounts[0].Leased, func(known wire.Leased) bool {
+					return known.First == l.First && known.Count == l.Count
+				})
 				if successor := i >= 1 && i <= 3; knows != successor {
 					t.Fatalf("member %d in line knows of lease %+v: %v", i, l, knows)
 				}

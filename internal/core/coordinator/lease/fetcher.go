@@ -137,13 +137,25 @@ func (f *fetcher) denied() bool {
 // after adding a handicap, counted in leases, for being deprioritised, resting, the coordinator, a spot machine or a weak
 // uploader. Once there are as many fetchers as slots, members that have had no lease get a handicap too, since each new
 // fetcher costs the hub a request.
-func (p *plan) choose(
-	n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool,
+func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool) *availability.Member {
+	return p.chooseBy(p.loads, n, candidates, eligible)
+}
+
+// chooseFetcher is choose for a lease on the origin.
+func (p *plan) chooseFetcher(n *need, eligible func(*availability.Holding) bool) *availability.Member {
+	if n.Key.Tiny() {
+		return p.chooseBy(p.tinyLoads, n, n.fetchers, eligible)
+	}
+	return p.choose(n, n.fetchers, eligible)
+}
+
+func (p *plan) chooseBy(
+	loads func() map[*availability.Member]int, n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool,
 ) *availability.Member {
 	if !slices.ContainsFunc(candidates, func(h *availability.Holding) bool { return !h.Opening }) {
 		return nil // A pull opens hundreds of files at once, so the leases are not counted for each.
 	}
-	load, rackLoad := p.loads(n), map[string]int{}
+	load, rackLoad := loads(), map[string]int{}
 	for _, l := range p.leases {
 		rackLoad[l.to.Rack]++
 	}
@@ -176,17 +188,20 @@ func (p *plan) choose(
 	return best
 }
 
-// loads returns how many leases each member has, for choosing the fetcher of a file. A tiny file has no slack, so if
-// its fetcher falls silent the whole release waits. To make that less likely, tiny files go to as few members as can fill
-// the link: the load of one that is fetching some counts as -1, for as long as it keeps up and has room.
-func (p *plan) loads(n *need) map[*availability.Member]int {
+// loads returns how many leases each member has.
+func (p *plan) loads() map[*availability.Member]int {
 	load := map[*availability.Member]int{}
 	for _, l := range p.leases {
 		load[l.to]++
 	}
-	if !n.Key.Tiny() {
-		return load
-	}
+	return load
+}
+
+// tinyLoads is loads for choosing the fetcher of a tiny file. That has no slack, so if its fetcher falls silent the whole release
+// waits. To make that less likely, tiny files go to as few members as can fill the link: the load of one that is fetching some
+// counts as -1, for as long as it keeps up and has room.
+func (p *plan) tinyLoads() map[*availability.Member]int {
+	load := p.loads()
 	slots, tiny := map[*availability.Member]float64{}, map[*availability.Member]bool{p.tinyFetcher: true}
 	for _, l := range p.leases {
 		slots[l.to] += p.route(l).Load(l.Bytes())

@@ -59,9 +59,8 @@ func TestNothingIsSentUntilItIsDispatched(t *testing.T) {
 		t.Fatalf("%d leases sent, with accounts %v", s.asked, accounts)
 	}
 	s.dispatch()
-	paid := accounts[0].Paid.Unpack(pieces)
 	for _, l := range s.members[0].leases {
-		if !paid.IsSuperSet(wiretest.Run(key, l.First, l.First+l.Count)) {
+		if !slices.Contains(accounts[0].Leased, wire.Leased{To: wire.Tag(s.members[0].Rank), First: l.First, Count: l.Count}) {
 			t.Errorf("lease %+v is not in the successors' copy", l)
 		}
 	}

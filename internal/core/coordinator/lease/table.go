@@ -75,7 +75,7 @@ type Table struct {
 	// the borrowed files for which no helper could be found.
 	ownDemand bool
 	unstaffed map[source.Key]bool
-	// tinyFetcher is the member that was last leased a tiny file, or nil; see plan.loads.
+	// tinyFetcher is the member that was last leased a tiny file, or nil; see plan.tinyLoads.
 	tinyFetcher *availability.Member
 	// situation is that of the last round.
 	situation Situation

@@ -73,12 +73,12 @@ func (p *plan) allowance(n *need, h *availability.Holding) int {
 // anything on, no choice is better than another, and the allowances are lifted.
 func (p *plan) chooseWithinAllowance(o *offer, eligible func(*availability.Holding) bool) *availability.Member {
 	w := o.watch
-	if to := p.choose(o.need, o.fetchers, func(h *availability.Holding) bool { return eligible(h) && p.allowance(o.need, h) > 0 }); to != nil {
+	if to := p.chooseFetcher(o.need, func(h *availability.Holding) bool { return eligible(h) && p.allowance(o.need, h) > 0 }); to != nil {
 		w.exhaustedSince = time.Time{}
 		o.lease.Count = min(o.lease.Count, p.allowance(o.need, to.Holding(o.Key)))
 		return to
 	}
-	to := p.choose(o.need, o.fetchers, eligible)
+	to := p.chooseFetcher(o.need, eligible)
 	if to != nil && w.exhaustedSince.IsZero() {
 		w.exhaustedSince = p.now
 	}
