@@ -25,12 +25,17 @@ type shares struct {
 	keptBytes int64
 	// Further additions wait their turn, as do further connections that are being closed.
 	additions, closings int64
+	// mappedBytes bounds the memory that the user's streams share with the daemon, used or not.
+	mappedBytes int64
 }
+
+// mappedShare lets the sixteen ranks of a machine each map all of its memory.
+const mappedShare = 32 << 40
 
 func usualShares() shares {
 	return shares{
 		connections: int64(descriptors.PerCaller()), files: int64(min(descriptors.PassedFiles(), 1<<16)),
-		requestBytes: 64 << 20, listingBytes: 256 << 20, keptBytes: 512 << 20, additions: 32, closings: 4,
+		requestBytes: 64 << 20, listingBytes: 256 << 20, keptBytes: 512 << 20, additions: 32, closings: 4, mappedBytes: mappedShare,
 	}
 }
 
@@ -38,16 +43,16 @@ const unlimited = math.MaxInt64
 
 // account is what is left of one user's shares. It is safe for concurrent use.
 type account struct {
-	shares                                                              shares
-	connections, files, requestBytes, listingBytes, additions, closings *semaphore.Weighted
-	kept                                                                *keptLists
+	shares                                                                           shares
+	connections, files, requestBytes, listingBytes, additions, closings, mappedBytes *semaphore.Weighted
+	kept                                                                             *keptLists
 }
 
 func newAccount(s shares) *account {
 	share := semaphore.NewWeighted
 	return &account{
 		s, share(s.connections), share(s.files), share(s.requestBytes), share(s.listingBytes), share(s.additions), share(s.closings),
-		&keptLists{limit: s.keptBytes},
+		share(s.mappedBytes), &keptLists{limit: s.keptBytes},
 	}
 }
 
@@ -75,7 +80,7 @@ func (a *accounts) of(c *conn) *account {
 		s := a.shares
 		for _, operator := range a.operators {
 			if uid == operator {
-				s = shares{unlimited, unlimited, unlimited, unlimited, unlimited, unlimited, unlimited}
+				s = shares{unlimited, unlimited, unlimited, unlimited, unlimited, unlimited, unlimited, unlimited}
 			}
 		}
 		a.byUser[uid] = newAccount(s)

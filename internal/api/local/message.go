@@ -22,6 +22,7 @@
 //	    then want         → progress and sealed, until every file is sealed
 //	    or want and hold  → progress and placed, until every file is placed
 //	        then keep     → held
+//	    or want and stream, then the memory, then any steps → ready, done and checked
 //	volumes               → volumes
 //	resolve order         → waiting…, listing
 //	order                 → jobStatus…
@@ -99,6 +100,7 @@ type request struct {
 	Stuck        bool               `json:"stuck,omitempty"`
 	ListOrders   bool               `json:"list_orders,omitempty"`
 	Fleet        *fleet.Request     `json:"fleet,omitempty"`
+	Stream       *StreamRequest     `json:"stream,omitempty"` // The first comes with Want, and a message with a descriptor follows it.
 }
 
 type resolveRequest struct {
@@ -141,6 +143,7 @@ type reply struct {
 	JobStatus    *jobStatus        `json:"turnout,omitempty"`
 	Orders       *orders.Report    `json:"orders,omitempty"`
 	News         *orders.News      `json:"news,omitempty"`
+	Stream       *StreamReply      `json:"stream,omitempty"`
 	Machine      *fleet.Machine    `json:"machine,omitempty"`
 	Fleet        *fleet.Report     `json:"fleet,omitempty"` // without its machines
 }

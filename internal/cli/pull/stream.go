@@ -1,0 +1,256 @@
+package pull
+
+import (
+	"context"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// maxBatch is how many extents or reads go to the node in one message.
+const maxBatch = 4096
+
+// Stream passes a program's requests on to the node, and the answers back. It remembers what has not been answered, and asks
+// again after a restart of the node. So the program sees only a pause.
+type Stream struct {
+	// Memory is the memfd that the program shares with the node. It must have its size before the first request.
+	Memory *os.File
+	// Commit, if set, is what the target's revision is to mean.
+	Commit string
+	// Requests come from the program.
+	Requests <-chan local.StreamRequest
+	// Opened is called once, with the files that the requests count. Answer gives the program a reply.
+	Opened func(source.Listing, []source.Entry) error
+	Answer func(local.StreamReply) error
+
+	// begun is set once a request has come.
+	begun bool
+	// order has the open files, as they were opened.
+	order []int
+	files map[int]*streamedFile
+	// roots has that of every file which has ever been ready. A node that gave another could mix two files.
+	roots map[int]manifest.Hash
+	// reads has the file of each read that has not been answered, by the read's ID.
+	reads map[int64]*streamedFile
+}
+
+// streamedFile is what the program has asked of an open file.
+type streamedFile struct {
+	// ready is set once the present node has said so, and announced once the program has been told.
+	ready, announced bool
+	checking         bool
+	// expected has every extent that the program has expected, and read counts those that have been read since.
+	expected []local.Extent
+	read     map[local.Extent]int
+	reads    map[int64]local.Read
+}
+
+// Run carries the stream on through a node, until ctx ends. If it fails with local.ErrUnreachable, it may be called again.
+func (s *Stream) Run(ctx context.Context, p *Pull, node local.Client) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	remote, want, err := s.resolve(ctx, p, node)
+	if err != nil {
+		return err
+	}
+	defer remote.Close()
+	var first local.StreamRequest
+	if !s.begun {
+		select {
+		case first = <-s.Requests:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := local.SealMemory(s.Memory); err != nil {
+			return errcode.New(errcode.Invalid, "cannot share the stream's memory: %w", err)
+		}
+		s.begun, s.files, s.roots, s.reads = true, map[int]*streamedFile{}, map[int]manifest.Hash{}, map[int64]*streamedFile{}
+	}
+	remote.Stream(want, s.Memory)
+	for _, f := range s.files {
+		f.ready = false
+	}
+	remote.Ask(local.StreamRequest{Open: s.order})
+	replies, ended := make(chan local.StreamReply), make(chan error, 1)
+	go func() {
+		for {
+			reply, err := remote.Answer(p.observer.Waiting)
+			if err != nil {
+				ended <- err
+				return
+			}
+			select {
+			case replies <- reply:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	for err = s.pass(remote, first); err == nil; {
+		select {
+		case request := <-s.Requests:
+			err = s.pass(remote, request)
+		case reply := <-replies:
+			p.observer.Waiting("")
+			err = s.hear(remote, p.plan.Files, reply)
+		case err = <-ended:
+		}
+	}
+	return err
+}
+
+// resolve returns the node's listing, and the indexes of the stream's files in it.
+func (s *Stream) resolve(ctx context.Context, p *Pull, node local.Client) (_ *local.Pull, want []int, err error) {
+	if s.Commit != "" && p.request.Target.Origin().HasRevisions() {
+		p.request.Commit = s.Commit
+	}
+	remote, err := p.resolve(ctx, node)
+	if err != nil {
+		return nil, nil, err
+	}
+	listing := remote.Listing
+	files, err := p.choose(listing)
+	same := func(a, b source.Entry) bool {
+		return a.Path == b.Path && (a.Key == b.Key || !p.request.Target.ID.IsZero()) // Listings of one identifier may differ in their keys.
+	}
+	switch {
+	case err != nil:
+	case !p.request.SHA256.IsZero() && (files[0].Key.Kind != source.SHA256 || files[0].Key.Digest != p.request.SHA256):
+		err = errcode.New(errcode.Corrupt, "%s is not listed with the digest that its address states; use `kettle pull`", files[0].Path)
+	case p.plan.Files == nil:
+		if p.plan.Files = files; listing.Origin().HasRevisions() {
+			p.plan.Commit = listing.Commit
+		}
+		if remote.Remembered {
+			p.observer.Note(RememberedNote(p.request.Target, p.plan.Commit))
+		}
+		if note := PublishedNote(p.request.Target, listing.Published); note != "" && p.request.Commit == "" {
+			p.observer.Note(note)
+		}
+		err = s.Opened(listing, files)
+	case !slices.EqualFunc(files, p.plan.Files, same):
+		err = errcode.New(errcode.Changed, "%s has changed since it was opened; open it again", p.request.Target)
+	}
+	if err != nil {
+		remote.Close()
+		return nil, nil, err
+	}
+	for i, e := range listing.Files {
+		if p.request.Filter.Match(e.Path) {
+			want = append(want, i)
+		}
+	}
+	return remote, want, nil
+}
+
+var errNotOpen = errcode.New(errcode.Invalid, "the stream names a file that is not open")
+
+// pass notes a request, and sends the node what it says of files that are ready.
+func (s *Stream) pass(remote *local.Pull, r local.StreamRequest) error {
+	for _, index := range r.Open {
+		s.order, s.files[index] = append(s.order, index), &streamedFile{read: map[local.Extent]int{}, reads: map[int64]local.Read{}}
+	}
+	now := local.StreamRequest{Open: r.Open}
+	var unknown bool
+	note := func(index int, change func(*streamedFile)) (ready bool) {
+		f := s.files[index]
+		if unknown = unknown || f == nil; f != nil {
+			change(f)
+		}
+		return f != nil && f.ready
+	}
+	for _, index := range r.Check {
+		if note(index, func(f *streamedFile) { f.checking = true }) {
+			now.Check = append(now.Check, index)
+		}
+	}
+	for _, e := range r.Expect {
+		if note(e.File(), func(f *streamedFile) { f.expected = append(f.expected, e) }) {
+			now.Expect = append(now.Expect, e)
+		}
+	}
+	for _, read := range r.Read {
+		if note(read.Extent().File(), func(f *streamedFile) { f.reads[read.ID()], s.reads[read.ID()] = read, f }) {
+			now.Read = append(now.Read, read)
+		}
+	}
+	for _, index := range r.Close { // A file that is not ready is closed once it is.
+		if note(index, func(*streamedFile) { delete(s.files, index) }) {
+			now.Close = append(now.Close, index)
+		}
+		s.order = slices.DeleteFunc(s.order, func(other int) bool { return other == index })
+	}
+	if unknown {
+		return errNotOpen
+	}
+	ask(remote, now)
+	return nil
+}
+
+// ask sends a request, in several messages if it is long.
+func ask(remote *local.Pull, r local.StreamRequest) {
+	for len(r.Expect) > maxBatch {
+		remote.Ask(local.StreamRequest{Open: r.Open, Check: r.Check, Expect: r.Expect[:maxBatch]})
+		r.Open, r.Check, r.Expect = nil, nil, r.Expect[maxBatch:]
+	}
+	for len(r.Read) > maxBatch {
+		remote.Ask(local.StreamRequest{Open: r.Open, Check: r.Check, Expect: r.Expect, Read: r.Read[:maxBatch]})
+		r.Open, r.Check, r.Expect, r.Read = nil, nil, nil, r.Read[maxBatch:]
+	}
+	remote.Ask(r)
+}
+
+// hear notes a reply, and passes it on unless the program has had it from an earlier node.
+func (s *Stream) hear(remote *local.Pull, entries []source.Entry, r local.StreamReply) error {
+	for _, id := range r.Done {
+		f := s.reads[id]
+		if f == nil {
+			return errcode.New(errcode.Invalid, "the stream has two reads with the ID %d", id)
+		}
+		f.read[f.reads[id].Extent()]++
+		delete(f.reads, id)
+		delete(s.reads, id)
+	}
+	if r.Checked != nil && s.files[*r.Checked] != nil {
+		s.files[*r.Checked].checking = false
+	}
+	if r.Ready == nil {
+		return s.Answer(r)
+	}
+	index, f := *r.Ready, s.files[*r.Ready]
+	if f == nil {
+		remote.Ask(local.StreamRequest{Close: []int{index}})
+		return nil
+	}
+	if root, known := s.roots[index]; known && root != r.Root {
+		return errcode.New(errcode.Corrupt, "%s has been given with two different contents; look for a faulty node", entries[index].Path)
+	}
+	s.roots[index], f.ready = r.Root, true
+	if f.announced {
+		ask(remote, f.unanswered(index))
+		return nil
+	}
+	f.announced = true
+	return s.Answer(local.StreamReply{Ready: r.Ready})
+}
+
+// unanswered returns what a new node has to be asked of the file.
+func (f *streamedFile) unanswered(index int) (r local.StreamRequest) {
+	if f.checking {
+		r.Check = []int{index}
+	}
+	f.expected = slices.DeleteFunc(f.expected, func(e local.Extent) bool {
+		f.read[e]--
+		return f.read[e] >= 0
+	})
+	clear(f.read)
+	r.Expect = f.expected
+	for _, id := range slices.Sorted(maps.Keys(f.reads)) {
+		r.Read = append(r.Read, f.reads[id])
+	}
+	return r
+}
