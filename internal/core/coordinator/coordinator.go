@@ -139,6 +139,16 @@ func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
 	c.tracker.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
 	c.tracker.Credit(replica, c.members())
 	c.table.Shun(c.now, replica.Shunned...)
+	for m := range c.roster.All() {
+		c.settleInheritedLeases(m)
+	}
+}
+
+// settleInheritedLeases lets a member's own word replace an earlier coordinator's leases to it, if that can be relied on.
+func (c *Coordinator) settleInheritedLeases(m *membership.Entry) {
+	if c.coverage.Accounts(m) {
+		c.table.Book().Accounted(wire.Tag(c.tracker.Member(m.Addr).Rank))
+	}
 }
 
 func (c *Coordinator) members() (addrs []wire.Addr) {
@@ -241,6 +251,9 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.urgent = true
 	c.reviewPaused(now)
 	c.probe(now)
+	for _, m := range c.table.Watched() {
+		c.roster.Watch(now, m.Addr)
+	}
 	c.lookups.SetRegrouping(c.regrouping(now))
 	c.answerDownloads(now)
 	c.reviewSearches()
@@ -284,6 +297,7 @@ func (c *Coordinator) dispatch(now time.Time) {
 	if first == 0 || !c.coverage.TermAcknowledged() {
 		return
 	}
+	c.table.UnheardFetchers(now, func(m *availability.Member) { c.roster.Prompt(now, m.Addr) })
 	if round := c.replicas.confirmed(); first <= round && c.roster.Blocked(now) == "" {
 		c.table.Dispatch(now, round)
 	}
@@ -293,7 +307,7 @@ func (c *Coordinator) dispatch(now time.Time) {
 // later, by dispatch.
 func (c *Coordinator) plan(now time.Time) {
 	successors := c.replicas.candidates()
-	if c.replicas.dismiss(successors) {
+	if c.replicas.dismiss(successors, c.table.NewRound) {
 		c.coverage.ReplicaLost()
 	}
 	c.coverage.Review(now, c.table.Book())
