@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,8 +17,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/cli/watch"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/manifest/scan"
 	"github.com/kettle-swarm/kettle/internal/node/plan"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -58,15 +55,6 @@ type releaseReport struct {
 	Retired []string `json:"retired,omitempty"`
 }
 
-// noteLeftOut finds what a folder has that no release can.
-func (r *releaseReport) noteLeftOut(ctx context.Context, path string, filter source.Filter) error {
-	found, err := scan.Select(ctx, path, filter)
-	if r.LeftOut, r.Empty = found.LeftOut, found.Empty; errors.Is(err, manifest.ErrNoFiles) { // A part may have none.
-		return nil
-	}
-	return err
-}
-
 func newPublishCommand() *cobra.Command {
 	var opts releaseOptions
 	cmd := &cobra.Command{
@@ -97,15 +85,22 @@ Each waits until the whole is published, and prints the identifier of the whole.
   kettle publish checkpoints/901 team/policy@step-901 --keep 3 --exclude 'optimizer*'
   kettle publish checkpoints/902 team/policy@step-902 --part $((RANK + 1))/$WORLD_SIZE`,
 		Args: cobra.ExactArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) error { return runPublish(cmd, opts, args[0], args[1]) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return runPublish(cmd, opts, args[1], savedFiles{args[0], opts.filter}.open)
+		},
 	}
 	f := cmd.Flags()
 	f.StringArrayVar(&opts.filter.Include, "include", nil, "take only paths that match `GLOB`, in which * also matches /; repeatable")
 	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
-	f.StringVar(&opts.part, "part", "", "PATH is part `I/N` of the release, and other commands have the rest")
-	f.Var((*config.Count)(&opts.keep), "keep", "then unpublish all but the latest `N` tags of the name (default all stay)")
 	opts.addFlags(cmd)
 	return cmd
+}
+
+func (o *releaseOptions) addFlags(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.StringVar(&o.part, "part", "", "PATH is part `I/N` of the release, and other commands have the rest")
+	f.Var((*config.Count)(&o.keep), "keep", "then unpublish all but the latest `N` tags of the name (default all stay)")
+	o.publishOptions.addFlags(cmd)
 }
 
 func newUnpublishCommand() *cobra.Command {
@@ -153,7 +148,7 @@ daemon's own user may run this.
 	return cmd
 }
 
-func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) error {
+func runPublish(cmd *cobra.Command, opts releaseOptions, name string, open func(context.Context, source.Part) (offer, error)) error {
 	target, err := source.ParseNewTag(name)
 	if err != nil {
 		return err
@@ -171,30 +166,18 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, path, name string) erro
 		defer cancel()
 		cmd.SetContext(ctx)
 	}
-	entries, folder, err := listAdditions(cmd.Context(), path, opts.filter)
-	if emptyPart := part.Count > 0 && errors.Is(err, manifest.ErrNoFiles); err != nil && !emptyPart {
-		return explainEnd(cmd.Context(), err, 0, "")
-	}
-	files, closeFiles, err := openAdditions(entries)
-	defer closeFiles()
+	offered, err := open(cmd.Context(), part)
 	if err != nil {
 		return err
 	}
-	shards, err := shardsToPublish(entries, folder, opts.filter, part)
-	if err != nil {
-		return err
-	}
+	defer offered.close()
 	var report releaseReport
 	retired, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (retired local.Publication, err error) {
 		earlier := *node.Plan
 		if report.Bindings == nil { // Otherwise the daemon went away while it was retiring tags.
-			report.Publication, err = node.Publish(ctx, target, part, shards, files, folder, waiting, func() (err error) {
-				if err = checkUnchanged(ctx, path, opts.filter, entries); err == nil && folder {
-					err = report.noteLeftOut(ctx, path, opts.filter)
-				}
-				return err
-			})
+			report.Publication, err = node.Publish(ctx, target, part, offered.shards, offered.files, offered.folder, waiting,
+				func() error { return offered.confirm(ctx, &report) })
 		}
 		if err != nil || opts.keep == 0 {
 			return retired, afterRestart(err, earlier, target)

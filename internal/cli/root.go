@@ -88,6 +88,7 @@ crosses each site's link to the hub about once.`,
 		refuseEmpty(cmd.Flags(), "data", "revision", "repo-type", "to", "local-dir", "cache-dir", "output")
 	}
 	root.AddCommand(newVersionCommand(), newGuardCommand(), newProbeCommand(), newEmbeddedCommand(), newStreamCommand())
+	root.AddCommand(newPublishMemoryCommand())
 	return root
 }
 

@@ -4,41 +4,34 @@ Each function runs the `kettle` command, which must be on PATH and finds its dae
 as usual, such as by KETTLE_DATA. What the command reports goes to `sys.stderr`.
 """
 
-import json
 import signal
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
 from os import PathLike, fspath
 from pathlib import Path
 
 from kettle._command import KettleError, flags, output, running
 from kettle._release import Release, open
+from kettle._steps import Step, publish_tensors
+from kettle._updates import Update, updates
+from kettle._watch import Version, watch
 
 __all__ = [
     "KettleError",
     "Release",
+    "Step",
+    "Update",
     "Version",
     "hold",
     "open",
     "publish",
+    "publish_tensors",
     "pull",
+    "updates",
     "watch",
 ]
 
 Globs = str | Iterable[str]
-
-
-@dataclass(frozen=True)
-class Version:
-    """One version of a watched name."""
-
-    version: str
-    """The commit, as `kettle ls` shows it."""
-    path: Path
-    """A read-only folder with its files."""
-    tag: str | None
-    """Its tag, if it was published."""
 
 
 def pull(
@@ -81,32 +74,6 @@ def publish(
     if keep is not None:
         options.append(f"--keep={keep}")
     return output("publish", *options, "--", fspath(path), name)
-
-
-def watch(
-    name: str,
-    *,
-    skip: bool = False,
-    include: Globs = (),
-    exclude: Globs = (),
-    timeout: float | None = None,
-) -> Generator[Version, None, None]:
-    """Yield the present version of a name or a branch, and then each new one.
-
-    A version's folder stays until the next has been yielded, or the loop ends.
-    With `skip`, each is the newest on this machine when the loop asks for it.
-
-    It raises KettleError if the next version exists and cannot be had, such as with
-    code 6 for want of room, and with code 5 if the loop has waited `timeout` seconds.
-    """
-    options = [*flags(include, exclude), f"--skip={skip}", "--linger=0", "--json"]
-    with running("watch", *options, "--", name, holds=True) as command:
-        for line in command.lines(timeout):
-            fields = json.loads(line)
-            if "error" in fields:
-                raise KettleError(fields["code"], fields["error"])
-            yield Version(fields["version"], Path(fields["path"]), fields.get("tag"))
-        command.check(answered=False)
 
 
 @contextmanager

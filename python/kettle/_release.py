@@ -1,10 +1,11 @@
 """Loading a release's tensors as they arrive."""
 
 import json
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from types import TracebackType
 from typing import Any, Literal
 
+from kettle._arrays import is_torch, place
 from kettle._command import KettleError, flags
 from kettle._safetensors import INVALID, Choice, Tensor, read_header
 from kettle._stream import Planner, Stream, Wanted, run
@@ -123,7 +124,7 @@ class Release:
                     f"{tensor.name} has the shape {tensor.shape} in {self._target}, "
                     f"and {tuple(into.shape)} in the state dict"
                 )
-            if _is_torch(into):
+            if is_torch(into):
                 if into.is_meta:
                     raise ValueError(f"{tensor.name} has no memory; call to_empty")
                 into = into.detach()
@@ -136,13 +137,13 @@ class Release:
                 yield (block, into[start : start + count]), block
 
         for (tensor, into), buffer in self._tensors(choose, divide):
-            if _is_torch(into):
+            if is_torch(into):
                 into.copy_(tensor.array(buffer, "pt"))
             else:
                 into[...] = tensor.array(buffer, "numpy")
             del buffer
-        loaded = {_place(state[name]) for name in found}
-        absent = [name for name in state if _place(state[name]) not in loaded]
+        loaded = {place(state[name]) for name in found}
+        absent = [name for name in state if place(state[name]) not in loaded]
         if absent:
             raise KettleError(
                 NOT_FOUND,
@@ -175,21 +176,7 @@ class Release:
                 wanted.extents += [(label, p.extent) for label, p in divide(part)]
             return wanted
 
-        return self._read(self._shards(), plan)
-
-    def _shards(self) -> list[str]:
-        """Return the files with the model. A repository may have other forms of it."""
-        shards = [path for path in self.files if path.endswith(".safetensors")]
-        if INDEX in self.files and not all(s.startswith("model-") for s in shards):
-            try:
-                named = set(json.loads(self.read(INDEX))["weight_map"].values())
-            except (ValueError, KeyError, TypeError, AttributeError) as error:
-                raise KettleError(INVALID, f"{INDEX} is not valid: {error}") from error
-            shards = [path for path in shards if path in named] or shards
-        if not shards:
-            message = f"{self._target} has no safetensors file; use kettle.pull"
-            raise KettleError(NOT_FOUND, message)
-        return shards
+        return self._read(choose_shards(self._target, self.files, self.read), plan)
 
     def _read(
         self, paths: Sequence[str], plan: Callable[[str, int], Planner]
@@ -234,12 +221,18 @@ class Release:
         return stream
 
 
-def _is_torch(value: Any) -> bool:
-    return hasattr(value, "copy_")
-
-
-def _place(value: Any) -> object:
-    """Return something that is equal for tensors which are tied."""
-    if _is_torch(value):
-        return value.device, value.data_ptr(), value.shape, value.stride()
-    return id(value)
+def choose_shards(
+    target: str, files: Collection[str], read: Callable[[str], bytes]
+) -> list[str]:
+    """Return the files with the model. A repository may have other forms of it."""
+    shards = [path for path in files if path.endswith(".safetensors")]
+    if INDEX in files and not all(s.startswith("model-") for s in shards):
+        try:
+            named = set(json.loads(read(INDEX))["weight_map"].values())
+        except (ValueError, KeyError, TypeError, AttributeError) as error:
+            raise KettleError(INVALID, f"{INDEX} is not valid: {error}") from error
+        shards = [path for path in shards if path in named] or shards
+    if not shards:
+        message = f"{target} has no safetensors file; use kettle.pull"
+        raise KettleError(NOT_FOUND, message)
+    return shards

@@ -99,6 +99,11 @@ class Tensor:
             extent = Extent(offset, length, stride, (stop - start) * each)
         return Tensor(self.name, self.dtype, (stop - start, *self.shape[1:]), extent)
 
+    def within(self, file: Any, framework: str) -> Any:
+        """Return a view of a whole tensor, in a buffer that has all of its file."""
+        start = self.extent.offset
+        return self.array(memoryview(file)[start : start + self.extent.size], framework)
+
     def array(self, buffer: Any, framework: str) -> Any:
         """Return a view of the tensor's bytes."""
         kind = TYPES[self.dtype]

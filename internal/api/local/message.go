@@ -195,6 +195,8 @@ type Addition struct {
 	// Watched is set by the client if it will answer AskUntouched, and Untouched by the server, for the node.
 	Watched   bool        `json:"watched,omitempty"`
 	Untouched func() bool `json:"-"`
+	// Frozen is set by a client that knows that nothing writes to the file.
+	Frozen bool `json:"-"`
 	// File is open throughout. If it is nil, Open is called each time that the node reads the file, and its caller closes that.
 	File *os.File                 `json:"-"`
 	Open func() (*os.File, error) `json:"-"`

@@ -29,6 +29,10 @@ type originals struct {
 func watchOriginals(files []Addition) *originals {
 	o, watched := &originals{files: slices.Clone(files)}, 0
 	for i, f := range files {
+		if f.Frozen {
+			o.files[i].Watched = true
+			continue
+		}
 		if info, err := f.File.Stat(); err == nil { // The file may be nil.
 			f.Size = info.Size()
 		}
@@ -54,7 +58,7 @@ func watchOriginals(files []Addition) *originals {
 // untouched returns the ascending indexes of the files that have certainly not changed since the node could first read them.
 func (o *originals) untouched() (indexes []int) {
 	for i, f := range o.files {
-		if f.Watched && o.isUntouched(i, f) {
+		if f.Frozen || f.Watched && o.isUntouched(i, f) {
 			indexes = append(indexes, i)
 		}
 	}
