@@ -94,7 +94,7 @@ class Publishing(unittest.TestCase):
             for i, state in enumerate(states)
         ]
         # It must not change between releases either.
-        self.assertEqual({step.wait()[:16] for step in steps}, {"IDENT"})
+        self.assertEqual({step.wait()[:16] for step in steps}, {"4c36c8f2a1b814d4"})
         self.assertEqual(tags("team/same"), ["1", "2"])
 
     @small_shards
