@@ -120,7 +120,7 @@ func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error
 	if w.settings, err = config.LoadForClient(cmd.Flags(), func(error) {}); err != nil { // The next call warns.
 		return err
 	}
-	if w.news, err = firstNews(cmd, w.address.Target); err != nil {
+	if w.news, err = firstNews(cmd, orders.Watch{Target: w.address.Target, Wants: &w.request.Filter}); err != nil {
 		return err
 	}
 	follow := w.followOrigin
@@ -152,9 +152,9 @@ func (o watchOptions) readTarget(cmd *cobra.Command, argument string) (source.Ad
 	})
 }
 
-func firstNews(cmd *cobra.Command, target source.Target) (orders.News, error) {
+func firstNews(cmd *cobra.Command, asked orders.Watch) (orders.News, error) {
 	return callWhileRead(cmd, func(ctx context.Context, node local.Client, waiting func(string)) (orders.News, error) {
-		return node.AwaitNews(ctx, orders.Watch{Target: target}, waiting)
+		return node.AwaitNews(ctx, asked, waiting)
 	})
 }
 
@@ -192,7 +192,7 @@ type watchedName struct {
 }
 
 func (w *watchedName) Await(ctx context.Context, seen uint64, from *registry.Step) (orders.News, bool) {
-	news, ok := awaitNews(ctx, w.settings.Data, orders.Watch{Target: w.address.Target, Seen: seen, From: from}, 0)
+	news, ok := awaitNews(ctx, w.settings.Data, orders.Watch{Target: w.address.Target, Wants: &w.request.Filter, Seen: seen, From: from}, 0)
 	if ok {
 		w.noteDoubt(news)
 	}

@@ -27,22 +27,25 @@ const twinPatience = 10 * time.Minute
 
 // imported is some files that have been stored. They have inodes of their own, and stay until Release is called.
 type imported struct {
-	id      manifest.Hash
-	listing source.Listing
-	ids     map[string]manifest.Hash // by path
-	plan    *importPlan
-	Release func()
+	id        manifest.Hash
+	listing   source.Listing
+	ids       map[string]manifest.Hash // by path
+	plan      *importPlan
+	headStart *headStart
+	Release   func()
 }
 
 // importManner is how an import for a publish differs from one for an addition.
 type importManner struct {
 	// byUser counts the files towards the users' half of the store.
 	byUser bool
-	// readBackLater is as in [storage.Import].
-	readBackLater bool
+	// publishes is set for a publish. Other machines then take the files meanwhile, and its keepers read them back from their disks.
+	publishes source.Target
 	// show is told the progress every second.
 	show func(percent int64)
 }
+
+func (m importManner) isPublish() bool { return m.publishes.Repo != "" }
 
 // importFiles stores a file, or the files of a folder. The caller must check the originals before it uses the identifier, and release
 // the result, even after an error. New files are closed to all until [listings.Service.OpenImported].
@@ -66,13 +69,20 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder bool, h
 	in.Release = release
 	_, bytes := room.Stored()
 	n.rush(len(files), bytes)
+	if how.isPublish() {
+		headStart := n.beginHeadStart(ctx, how.publishes, plan)
+		in.headStart, in.Release = headStart, func() {
+			headStart.end()
+			release()
+		}
+	}
 	defer everySecond(func() {
 		done, all := room.Stored()
 		how.show(100 * done / max(all, 1))
 	})()
 	stored := make([]source.Entry, len(files))
 	err = plan.each(n.listings.Importing(ctx), func(ctx context.Context, i int) error {
-		record, err := n.importFile(ctx, room, i, files[i])
+		record, err := n.importFile(ctx, room, i, files[i], in.headStart)
 		if known := plan.keys[i]; err == nil && known.Valid() && known != record.Key {
 			return errChanged(files[i].Path)
 		} else if err != nil {
@@ -124,15 +134,13 @@ func (n *Node) planImports(files []Addition, how importManner) (*importPlan, err
 				return nil, fmt.Errorf("%s: %w", f.Path, err)
 			}
 		}
-		p.first[i] = storage.Import{Size: info.Size, Copy: !clones[info.Device], ReadBackLater: how.readBackLater}
+		p.first[i] = storage.Import{Size: info.Size, Copy: !clones[info.Device], ReadBackLater: how.isPublish()}
 	}
 	return p, nil
 }
 
-// each calls do for the indexes of the files, many at once, until one call fails. The largest go first, since each file's SHA-256
-// can use only one core. All additions share the node's importers, which bounds their memory. Each also has one of its own, so
-// that another user's disk that hangs cannot stop it.
-func (p *importPlan) each(ctx context.Context, do func(ctx context.Context, index int) error) error {
+// order returns the indexes of the files. The largest go first, since each file's SHA-256 can use only one core.
+func (p *importPlan) order() []int {
 	order := make([]int, len(p.files))
 	for i := range order {
 		order[i] = i
@@ -140,10 +148,16 @@ func (p *importPlan) each(ctx context.Context, do func(ctx context.Context, inde
 	// Small files stay in the order of their paths, which is likely that of their disk.
 	rank := func(i int) int64 { return max(p.first[i].Size, manifest.MinPieceLength) }
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(rank(b), rank(a)) })
+	return order
+}
+
+// each calls do for the indexes of the files, many at once, until one call fails. All additions share the node's importers, which bounds
+// their memory. Each also has one of its own, so that another user's disk that hangs cannot stop it.
+func (p *importPlan) each(ctx context.Context, do func(ctx context.Context, index int) error) error {
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(smallAtOnce()) // The limit on descriptors may have been lowered since the start.
 	own := make(chan struct{}, 1)
-	for _, i := range order {
+	for _, i := range p.order() {
 		taken := p.node.largeImporters
 		if storage.Small(p.first[i].Size) {
 			taken = p.node.smallImporters
@@ -225,7 +239,7 @@ func (p *importPlan) withoutStored(ctx context.Context) (storage.Need, error) {
 }
 
 // importFile stores the file at an index of a reservation's imports.
-func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index int, f Addition) (storage.Record, error) {
+func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index int, f Addition, early *headStart) (storage.Record, error) {
 	var records []storage.Record
 	err := f.use(func(f Addition) error {
 		ctx, keys, err := n.keysAt(ctx, f)
@@ -233,7 +247,9 @@ func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index 
 			return err
 		}
 		return n.collector.WithRoomFor(ctx, room.ImportSize(index), func() (err error) { // Another program may have taken it.
-			records, err = room.Import(ctx, index, f.File, keys...)
+			if records, err = room.ImportShowing(ctx, index, f.File, early.preview(index), keys...); err != nil {
+				early.endPreview(index, source.Key{})
+			}
 			return err
 		})
 	})
@@ -241,7 +257,7 @@ func (n *Node) importFile(ctx context.Context, room *storage.Reservation, index 
 		return storage.Record{}, err
 	}
 	n.loop.Post(func() { n.transfer.Imported(records) })
-	if records[0].Unshared {
+	if early.endPreview(index, records[0].Key); records[0].Unshared {
 		return records[0], nil
 	}
 	return records[0], n.collector.Unshare(ctx, records[0].Key)

@@ -34,6 +34,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/courier"
+	"github.com/kettle-swarm/kettle/internal/node/drafts"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/keep"
@@ -160,6 +161,7 @@ type Node struct {
 	fleet     *fleetEnds
 	names     *names.Service
 	orders    *orders.Service
+	drafts    *drafts.Service
 	table     *replica.Service
 	tableSite tableSite
 	roster    *rosterFile
@@ -252,6 +254,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		Loop:       n.loop, Inbox: fromLinks, Store: files, Origin: client, Ledger: n.listings.Ledger(),
 		Site: cfg.Site, WANRate: cfg.WANRate, Log: cfg.Log,
 	})
+	n.drafts = drafts.New(n.loop.Context(), draftsHost{n}, n.calls, pullWindow()/2)
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
@@ -321,6 +324,7 @@ func (n *Node) openCollector(files *storage.Store) {
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log, FS: cfg.disk(),
 		Published: keptForFleet{n.keeper, n.names}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
+		Unbound: n.listings.Unsettled,
 	}, collectorHost{n.transfer.ForCollector(), n.listings, n.calls})
 }
 
@@ -399,6 +403,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.watchKeeps(n.loop.Context()) })
 	n.loop.Work(func() { n.openBound(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
+	n.loop.Work(n.drafts.Run)
 	if !n.cfg.embedded() {
 		n.loop.Work(func() { n.orders.Run(n.loop.Context()) })
 		n.loop.Work(func() { n.keeper.Scrub(n.loop.Context(), n.collector) })

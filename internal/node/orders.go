@@ -23,7 +23,7 @@ import (
 
 func openOrders(n *Node) *orders.Service {
 	self := n.description().Info(n.cfg.Listen)
-	service := orders.Open(orders.Config{Site: n.cfg.Site, Self: self, Keeper: n.keeper, Log: n.cfg.Log}, n.names, ordersHost{n})
+	service := orders.Open(orders.Config{Site: n.cfg.Site, Self: self, Keeper: n.keeper, Log: n.cfg.Log, Follow: n.follow}, n.names, ordersHost{n})
 	n.names.ServeOrders(service.Serve)
 	return service
 }
@@ -58,6 +58,9 @@ func (n *Node) SurveyOrders(ctx context.Context) (orders.Report, error) {
 
 // AwaitNews is [orders.Service.AwaitNews].
 func (n *Node) AwaitNews(ctx context.Context, w orders.Watch, waiting func(reason string)) (orders.News, error) {
+	if w.Wants != nil {
+		defer n.follow(w.Target, *w.Wants)()
+	}
 	return n.orders.AwaitNews(ctx, w, waiting)
 }
 

@@ -89,7 +89,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return n.names.PublishPart(ctx, target, part, shards, nil, waiting)
 	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
-	in, err := n.importFiles(ctx, files, folder, importManner{readBackLater: true, show: func(percent int64) {
+	in, err := n.importFiles(ctx, files, folder, importManner{publishes: target, show: func(percent int64) {
 		waiting(n.names.WithTrouble(fmt.Sprintf("the node is %d%% through storing and hashing the files", percent)))
 	}})
 	defer in.Release()
@@ -110,7 +110,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return confirm()
 	}
 	if part == (source.Part{}) {
-		return n.publishWhile(ctx, names.Draft{Target: target, ID: in.id, Files: in.listing.Files}, check, waiting)
+		return n.publishWhile(ctx, names.Draft{Target: target, ID: in.id, Files: in.listing.Files, Begun: in.headStart.begun}, check, waiting)
 	}
 	if err := check(ctx); err != nil {
 		return names.Outcome{}, err
@@ -216,6 +216,11 @@ func (n namesHost) FetchCopy(ctx context.Context, files []source.Entry, progress
 	return n.Fetch(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now()}, files, "", progress, sealed)
 }
 
+// AwaitDrafts implements names.Host.
+func (n namesHost) AwaitDrafts(ctx context.Context, name, tag string) {
+	n.drafts.AwaitHandover(ctx, name, tag)
+}
+
 // everySecond calls f on another goroutine, until stop has returned.
 func everySecond(f func()) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -233,23 +238,14 @@ func everySecond(f func()) (stop func()) {
 
 // Held implements names.Host.
 func (n namesHost) Held(files []source.Entry) (bytes int64) {
-	var unsealed []source.Key
 	for _, e := range files {
-		if record, stored := n.store.Record(e.Key); record.Sealed {
+		if n.store.IsSealed(e.Key) {
 			bytes += e.Key.Size
-		} else if stored {
-			unsealed = append(unsealed, e.Key)
+		} else if file := n.transfer.Loaded(e.Key); file != nil {
+			bytes += min(int64(file.Held().Count())*e.Key.Layout().PieceLength, e.Key.Size)
 		}
 	}
-	var partial int64
-	if n.loop.Call(func() {
-		for _, key := range unsealed {
-			partial += n.transfer.Progress(key).Held
-		}
-	}) != nil {
-		return bytes
-	}
-	return bytes + partial
+	return bytes
 }
 
 // Has implements names.Host.

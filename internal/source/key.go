@@ -36,10 +36,12 @@ const (
 	GitBlob256
 	// Xet keys hold the hash by which the hub's Xet storage names the content.
 	Xet
+	// Draft keys are random. One names a file only while its publisher is still hashing it, and no listing has one.
+	Draft
 )
 
 // kindNames are the kinds as a key's text spells them.
-var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked", GitBlob256: "git256", Xet: "xet"}
+var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked", GitBlob256: "git256", Xet: "xet", Draft: "draft"}
 
 const gitDigestLength = 20
 
@@ -185,7 +187,7 @@ func (k Key) Valid() bool {
 	if a := Algorithm(k.Digest[0]); k.Kind == Checked && (a < SumCRC32 || a > lastAlgorithm) {
 		return false
 	}
-	return k.Kind >= SHA256 && k.Kind <= Xet && k.Size >= 0 && k.Size <= MaxSize
+	return k.Kind >= SHA256 && k.Kind <= Draft && k.Size >= 0 && k.Size <= MaxSize
 }
 
 // Compare orders keys, so that walks over them are repeatable.

@@ -32,7 +32,7 @@ func (s *Store) announceImport(ctx context.Context, keys []source.Key) error {
 }
 
 func (s *Store) announceNew(key source.Key) {
-	if s.OnNew != nil && !s.Has(key) {
+	if s.OnNew != nil && !s.Has(key) && key.Kind != source.Draft {
 		s.OnNew(key)
 	}
 }

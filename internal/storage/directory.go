@@ -108,6 +108,8 @@ func (s *Store) takeInventory() error {
 		sealed := present[stem+sealedSuffix]
 		switch {
 		case suffix != tempSuffix && err != nil: // not ours
+		case key.Kind == source.Draft:
+			_ = s.fs.Remove(filepath.Join(s.content, name))
 		case suffix == sealedSuffix, suffix == partSuffix && !sealed:
 			found = append(found, Record{Key: key, Sealed: sealed})
 		case suffix == tempSuffix, suffix == partSuffix, suffix == audienceSuffix && !sealed,
@@ -177,6 +179,7 @@ func (s *Store) readRecord(key source.Key, sealed bool, entry packedRecord) Reco
 
 // erase unlinks everything stored under a key.
 func (s *Store) erase(key source.Key) error {
+	s.proven.Delete(key)
 	for _, suffix := range []string{spareSuffix, partSuffix, sealedSuffix, ledgerSuffix, audienceSuffix} {
 		if err := s.unlink(s.path(key, suffix)); err != nil {
 			return err

@@ -270,7 +270,9 @@ func (f *File) close() error {
 	var err error
 	if empty && (f.stamp.Allocated == 0 || !f.store.Kept(f.key)) {
 		err = f.store.giveUp(f.key)
-	} else if errors.Is(f.Err(), ErrClosed) {
+	} else if sound := errors.Is(f.Err(), ErrClosed); sound && f.key.Kind == source.Draft {
+		f.store.proven.Store(f.key, f.table)
+	} else if sound {
 		err = f.flush()
 	}
 	f.markClean()

@@ -154,6 +154,8 @@ func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum mani
 		}
 	case source.Checked:
 		return checkChecksum(ctx, key, data)
+	case source.Draft:
+		return ErrDigest
 	case source.URL:
 	}
 	if err == nil && found != key {

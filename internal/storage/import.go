@@ -26,6 +26,11 @@ const maxGitBlob = 64 << 20
 // A key that is open is completed and sealed through its File, so whoever has it open should look at Held and Err
 // afterwards. It keeps its inode, which may therefore be [Store.Overwritable].
 func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra ...source.Key) ([]Record, error) {
+	return r.ImportShowing(ctx, index, src, nil, extra...)
+}
+
+// ImportShowing is Import, and gives each piece to a preview on the way. A preview serves one call.
+func (r *Reservation) ImportShowing(ctx context.Context, index int, src *os.File, preview *Preview, extra ...source.Key) ([]Record, error) {
 	s, in := r.store, r.imports[index]
 	before, err := src.Stat()
 	if err != nil {
@@ -47,7 +52,7 @@ func (r *Reservation) Import(ctx context.Context, index int, src *os.File, extra
 	if err != nil {
 		return nil, err
 	}
-	from := intake{path: temp, readBackLater: in.ReadBackLater, isTwin: how == asTwin, extra: extra}
+	from := intake{path: temp, readBackLater: in.ReadBackLater, isTwin: how == asTwin, extra: extra, preview: preview}
 	if how == byCopy {
 		from.copyFrom = io.NewSectionReader(body, 0, in.Size)
 	}
@@ -266,6 +271,8 @@ type intake struct {
 	extra []source.Key
 	// accept may refuse the data, once its keys are known.
 	accept func([]source.Key) error
+	// preview may be nil.
+	preview *Preview
 }
 
 // take hashes the data, and returns it open for reading.
@@ -299,7 +306,7 @@ func (sv *surveyor) take(ctx context.Context, from intake) (data vfs.File, err e
 
 // ingest hashes some data, and seals it under all its keys.
 func (s *Store) ingest(ctx context.Context, from intake) ([]Record, error) {
-	sv := surveyor{store: s}
+	sv := surveyor{store: s, preview: from.preview, dataPath: from.path}
 	defer sv.close()
 	data, err := sv.take(ctx, from)
 	if err != nil {

@@ -27,6 +27,9 @@ func (s *Store) Open(ctx context.Context, key source.Key) (*File, error) {
 // ErrAbsent instead of creating a file, and needs no room for missing pieces. It does not hash a file whose record is
 // Proven, although a later Seal will. A file that was sealed and is still whole is returned sealed.
 func (s *Store) Reopen(ctx context.Context, key source.Key) (*File, error) {
+	if f, found := s.preview(key); found {
+		return f, nil
+	}
 	f, err := s.openFile(ctx, key, true)
 	if err != nil {
 		return nil, err
@@ -138,8 +141,13 @@ func (f *File) load(ctx context.Context, serving bool) error {
 	if serving && unchanged && f.resume(h) {
 		return nil
 	}
-	if err := f.recover(ctx, serving); err != nil || serving {
-		return err
+	if !f.inherit() {
+		if err := f.recover(ctx, serving); err != nil {
+			return err
+		}
+	}
+	if serving {
+		return nil
 	}
 	return s.admit(f.key, f.key.Size-max(f.table.bytes, f.stamp.Allocated))
 }

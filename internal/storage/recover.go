@@ -137,7 +137,7 @@ func (f *File) salvage(ctx context.Context, data io.ReaderAt, h header) (*table,
 	if f.key.Kind == source.URL && h.sum.IsZero() {
 		return nil, nil
 	}
-	t, err := survey(ctx, data, f.layout, f.annex())
+	t, err := survey(ctx, data, f.layout, f.annex(), nil)
 	sum, _ := t.sum()
 	bySavedSum := f.key.Kind == source.URL || f.key.InParts() && !h.sum.IsZero()
 	if err == nil && !bySavedSum {

@@ -84,6 +84,8 @@ type Store struct {
 	nameSyncs             nameSyncs
 	temps                 atomic.Int64 // numbers temporary names
 	installing            sync.Map     // see beginInstall
+	// previews has the file of each [Preview], and proven the table of each closed file that has or had a draft key; see draft.go.
+	previews, proven sync.Map
 
 	// OnNew, if set, is called before anything is stored under a key that the store lacks. Set it before any file is
 	// opened.

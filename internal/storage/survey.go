@@ -13,12 +13,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// survey reads data that has no claims once, fills in its annex, and returns a complete table. It passes each span to
-// also, in order.
+// survey reads data that has no claims once, fills in its annex, and returns a complete table. It passes each proof to the
+// preview, which may be nil, and each span to also, in order.
 //
 // The whole-file hash cannot be split and is the slowest part, so it has a goroutine to itself. That hash leaves half of a core's
 // SHA unit idle, which hashes the pieces in the same time.
-func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a annex, also ...spanFunc) (*table, error) {
+func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a annex, preview *Preview, also ...spanFunc) (*table, error) {
 	t := newTable(layout)
 	p := newPieceHasher(layout, 0, t.state, nil, a.secret)
 	hash := func(span []byte, _ int64) error {
@@ -26,6 +26,7 @@ func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a ann
 			found := p.proof()
 			a.put(p.piece, found.Hash, p.tags, p.midstates())
 			t.set(p.piece, found)
+			preview.hashed(found)
 			p = newPieceHasher(layout, p.piece+1, t.state, nil, a.secret)
 		}
 		return nil
@@ -88,6 +89,10 @@ func fanOut(ctx context.Context, src io.ReaderAt, start, end int64, users ...spa
 // surveyor surveys a file whose keys are not known yet, and keeps its annex in a temporary file meanwhile.
 type surveyor struct {
 	store *Store
+	// preview, if set, gives out the data at dataPath as it is surveyed.
+	preview  *Preview
+	dataPath string
+
 	table *table
 	annex annex
 	path  string // of the annex, if there is one
@@ -95,7 +100,8 @@ type surveyor struct {
 	gitKey source.Key
 }
 
-func (sv *surveyor) survey(ctx context.Context, data io.ReaderAt, size int64, also spanFunc) (err error) {
+// survey calls write for each span, after which that must be at dataPath.
+func (sv *surveyor) survey(ctx context.Context, data io.ReaderAt, size int64, write spanFunc) (err error) {
 	layout := manifest.LayoutOf(size)
 	if layout.Pieces() > 1 {
 		sv.path = sv.store.tempPath()
@@ -105,13 +111,23 @@ func (sv *surveyor) survey(ctx context.Context, data io.ReaderAt, size int64, al
 		}
 		sv.annex = sv.store.annexOf(file, layout)
 	}
+	if err := sv.preview.show(sv.dataPath, sv.annex); err != nil {
+		return err
+	}
+	also := func(span []byte, offset int64) error {
+		err := write(span, offset)
+		if err == nil {
+			sv.preview.wrote(offset + int64(len(span)))
+		}
+		return err
+	}
 	if size > maxGitBlob {
-		sv.table, err = survey(ctx, data, layout, sv.annex, also)
+		sv.table, err = survey(ctx, data, layout, sv.annex, sv.preview, also)
 		return err
 	}
 	sv.gitKey = source.Key{Kind: source.GitBlob, Size: size}
 	git := sv.gitKey.Hash()
-	sv.table, err = survey(ctx, data, layout, sv.annex, also, func(span []byte, _ int64) error {
+	sv.table, err = survey(ctx, data, layout, sv.annex, sv.preview, also, func(span []byte, _ int64) error {
 		_, err := git.Write(span)
 		return err
 	})

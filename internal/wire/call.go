@@ -49,6 +49,8 @@ func calls() []callKind {
 		defineCall(&KeepCopy{}, Repeatable),
 		defineCall(&TrimCopy{}, 0),
 		defineCall(&PartCall{}, Repeatable),
+		defineCall(&OfferDraft{}, Repeatable),
+		defineCall(&AwaitDrafts{}, Repeatable),
 		defineCall(&OrderCall{}, Repeatable),
 	}
 }

@@ -219,8 +219,19 @@ func (r *SearchReply) valid() bool {
 type PlaceCopy struct {
 	Key uint64 `cbor:"1,keyasint"`
 	// Beside has the other copy, and Except have been asked already.
-	Beside Keeper `cbor:"2,keyasint"`
-	Except []Addr `cbor:"3,keyasint,omitempty"`
+	Beside Keeper     `cbor:"2,keyasint"`
+	Except []Addr     `cbor:"3,keyasint,omitempty"`
+	Hints  PlaceHints `cbor:"4,keyasint,omitzero"`
+}
+
+// PlaceHints say which machines would have a new release soonest. They only choose among machines that are equally safe.
+type PlaceHints struct {
+	// Slow have lately been slower than another machine, and Begun are taking the files already.
+	Slow  []Addr `cbor:"1,keyasint,omitempty"`
+	Begun []Addr `cbor:"2,keyasint,omitempty"`
+	// Previous is the key of the name's latest binding, against which the files may come as deltas. Size is that of the new files.
+	Previous uint64 `cbor:"3,keyasint,omitzero"`
+	Size     int64  `cbor:"4,keyasint,omitzero"`
 }
 
 func (*PlaceCopy) returns(PlaceReply) {}
@@ -269,7 +280,7 @@ type KeepCopy struct {
 	HashedWithin time.Duration `cbor:"3,keyasint,omitzero"`
 	// Withdrawn says that the proposal will not be bound after all.
 	Withdrawn bool `cbor:"4,keyasint,omitzero"`
-	// Measure asks for the reply's Percent.
+	// Measure asks for the reply's Held.
 	Measure bool `cbor:"5,keyasint,omitzero"`
 	// Site is that of a proposal's publisher.
 	Site string `cbor:"6,keyasint,omitzero"`
@@ -284,8 +295,8 @@ func (r *KeepCopy) valid() bool {
 // KeepReply answers a KeepCopy.
 type KeepReply struct {
 	Copy CopyState `cbor:"1,keyasint,omitzero"`
-	// Percent is how much of the files the keeper has.
-	Percent int64 `cbor:"2,keyasint,omitzero"`
+	// Held is how many bytes of the files the keeper has.
+	Held int64 `cbor:"2,keyasint,omitzero"`
 	// Crowded is set if the keeper holds room for another publish, which may yet fail.
 	Crowded bool `cbor:"3,keyasint,omitzero"`
 }

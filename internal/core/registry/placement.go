@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -12,6 +13,8 @@ const (
 	Copies = 2
 	// maxKeepers bounds the machines that are told to keep a release, if one after another makes no progress.
 	maxKeepers = 2 * Copies
+	// maxLead is by how many releases a machine may keep more than the emptiest, and still be preferred for having the previous one.
+	maxLead = 8
 )
 
 // CopyIndex is what the nodes that answer have said of their copies, at one moment.
@@ -90,7 +93,13 @@ func (c *CopyIndex) Having(key uint64, states ...wire.CopyState) (nodes []wire.K
 }
 
 // Candidates returns the lasting machines that could keep a copy of a binding beside first, the best one first.
-func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) (nodes []wire.Keeper) {
+func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
+	return c.CandidatesBy(key, first, wire.PlaceHints{})
+}
+
+// CandidatesBy is Candidates for a release that a publisher is waiting for.
+func (c *CopyIndex) CandidatesBy(key uint64, first wire.Keeper, hints wire.PlaceHints) (nodes []wire.Keeper) {
+	bases := c.bases(first, hints)
 	states := map[wire.Addr]wire.CopyState{}
 	for _, h := range c.copies[key] {
 		if _, said := states[h.Addr]; !said || h.state != wire.CopyCached {
@@ -103,6 +112,7 @@ func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) (nodes []wire.Keep
 			ranked = append(ranked, candidate{
 				Keeper: node, failed: state == wire.CopyRefused || state == wire.CopyStalled,
 				farSite: node.Site != first.Site, sameRack: SameRack(node, first),
+				slow: slices.Contains(hints.Slow, node.Addr), begun: slices.Contains(hints.Begun, node.Addr), hasBase: bases[node.Addr],
 				state: state, busy: c.busy[node.Addr], draw: hash(key, node.Addr),
 			})
 		}
@@ -114,10 +124,26 @@ func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) (nodes []wire.Keep
 	return nodes
 }
 
+// bases returns the machines that keep the previous release, unless they keep far more than another of the site. A name whose tags
+// all stay would else fill one machine.
+func (c *CopyIndex) bases(first wire.Keeper, hints wire.PlaceHints) map[wire.Addr]bool {
+	bases, least := map[wire.Addr]bool{}, int64(math.MaxInt64)
+	for _, node := range c.nodes {
+		if node.Site == first.Site && node.Addr != first.Addr {
+			least = min(least, node.Bytes)
+		}
+	}
+	for _, node := range c.Having(hints.Previous, wire.CopyWhole, wire.CopyFilling) {
+		bases[node.Addr] = (node.Bytes-least)/maxLead < hints.Size
+	}
+	return bases
+}
+
 // candidate is a machine, and what ranks it.
 type candidate struct {
 	wire.Keeper
 	failed, farSite, sameRack bool
+	slow, begun, hasBase      bool
 	state                     wire.CopyState
 	busy                      int
 	draw                      uint64
@@ -132,6 +158,9 @@ func (a candidate) compare(b candidate) int {
 		cmp.Compare(count(a.farSite), count(b.farSite)),           // A copy is quick within a site.
 		cmp.Compare(count(a.sameRack), count(b.sameRack)),
 		cmp.Compare(b.state, a.state),
+		cmp.Compare(count(b.begun), count(a.begun)),
+		cmp.Compare(count(a.slow), count(b.slow)),
+		cmp.Compare(count(b.hasBase), count(a.hasBase)),
 		cmp.Compare(a.busy, b.busy),
 		cmp.Compare(a.Bytes, b.Bytes),
 		cmp.Compare(a.draw, b.draw),

@@ -57,6 +57,9 @@ func (g *gate) openable(key source.Key) bool {
 	return (slices.Contains(owners, ledger.Unsettled) || slices.Contains(owners, ledger.Beside)) && !slices.Contains(owners, ledger.Added)
 }
 
+// Unsettled reports whether a file has come with an addition or a publish that has not succeeded, as far as this node knows.
+func (s *Service) Unsettled(key source.Key) bool { return s.gate.unsettled(key) }
+
 func (g *gate) unsettled(key source.Key) bool {
 	return slices.Contains(g.ledger.Owners(key), ledger.Unsettled)
 }

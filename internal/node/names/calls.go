@@ -66,8 +66,7 @@ func (s *Service) serveKeep(_ context.Context, _ wire.Link, request *wire.KeepCo
 		return reply, nil
 	}
 	if reply.Copy, err = s.copies.keep(*request); request.Measure && reply.Copy == wire.CopyFilling {
-		files := s.copies.files(request.Binding.Sum)
-		reply.Percent = 100 * s.host.Held(files) / max(sizeOf(files), 1)
+		reply.Held = s.host.Held(s.copies.files(request.Binding.Sum))
 	}
 	_, reply.Crowded = errors.AsType[crowdedError](err)
 	return reply, err

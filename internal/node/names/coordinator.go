@@ -156,7 +156,7 @@ func (c *coordinator) place(ctx context.Context, _ wire.Link, query *wire.PlaceC
 	}
 	index := c.index()
 	reply.Keepers = index.Having(query.Key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled, wire.CopyCached)
-	reply.Candidates = index.Candidates(query.Key, query.Beside)
+	reply.Candidates = index.CandidatesBy(query.Key, query.Beside, query.Hints)
 	reply.Apart = c.absentRack(reply.Candidates, query.Beside)
 	asked := map[wire.Addr]bool{}
 	for _, addr := range query.Except {

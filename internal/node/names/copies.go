@@ -260,6 +260,7 @@ func (c *copies) sourceOf(key uint64, k *keptCopy) keep.Source {
 				return err
 			}
 		}
+		s.host.AwaitDrafts(ctx, b.Name, b.Tag)
 		contents := promise{b, files}.Contents()
 		fetch := func(ctx context.Context, progress func(status.File), sealed keep.Sealed) error {
 			return s.host.FetchCopy(ctx, files, progress, sealed)

@@ -335,10 +335,11 @@ func (m *machine) Files(wire.Binding) []source.Entry {
 	time.Sleep(m.searchTime)
 	return get(m, &m.cache)
 }
-func (*machine) KeptChanged()                              {}
-func (*machine) Held([]source.Entry) int64                 { return 0 }
-func (m *machine) Traded([]source.Key) []source.Key        { return get(m, &m.traded) }
-func (*machine) Complete(string, [16]byte) []manifest.Hash { return nil }
+func (*machine) KeptChanged()                                {}
+func (*machine) AwaitDrafts(context.Context, string, string) {}
+func (*machine) Held([]source.Entry) int64                   { return 0 }
+func (m *machine) Traded([]source.Key) []source.Key          { return get(m, &m.traded) }
+func (*machine) Complete(string, [16]byte) []manifest.Hash   { return nil }
 
 func (m *machine) Discard(ctx context.Context, ended []wire.Binding) {
 	pause(ctx, get(m, &m.discardTime), nil)

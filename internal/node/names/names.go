@@ -28,6 +28,8 @@
 //	meeting.go      where the parts wait for each other
 //	tags.go         listing tags
 //	recruit.go      getting other nodes to keep a release, for a publish or a drain
+//	challenge.go    replacing a slow keeper in the middle of a publish
+//	likely.go       which machines would keep a release that is still being hashed
 //	drain.go        retiring a node
 //	orders.go       what standing orders need of the table and the links
 //
@@ -99,6 +101,8 @@ type Host interface {
 	SetCopies(wire.CopyStatus)
 	// FetchCopy is a [keep.Fetch] of a published release's files from other machines.
 	FetchCopy(ctx context.Context, files []source.Entry, progress func(status.File), sealed keep.Sealed) error
+	// AwaitDrafts returns once what has come of a tag during its publish is stored under the files' real keys.
+	AwaitDrafts(ctx context.Context, name, tag string)
 	// Has reports whether the store has all of some files.
 	Has(files []source.Entry) bool
 	// Held returns how many bytes of some files the store has.
@@ -127,6 +131,7 @@ type Service struct {
 	calls   *call.Calls
 	copies  *copies
 	finds   finds
+	paces   paces
 	orders  OrderHandler
 
 	ctx     context.Context // It is the service's lifetime.

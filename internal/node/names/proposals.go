@@ -45,7 +45,11 @@ func (c *copies) endProposal(key uint64, p proposalID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if k := c.byKey[key]; k != nil {
-		delete(k.proposals, p)
+		// A fetch ends at once, or it would go on if other machines' copies had the tag bound first.
+		if delete(k.proposals, p); k.isUnbound() && !k.isProposed() && !k.relied && !c.kept.State(key).Whole {
+			c.forget(key)
+			signal(c.service.wake)
+		}
 		signal(c.wake)
 	}
 }

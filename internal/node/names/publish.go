@@ -68,6 +68,8 @@ type Draft struct {
 	Files  []source.Entry
 	// Final, if set, reports whether the tag may be bound by now.
 	Final func() bool
+	// Begun, if set, returns the machines that are taking the files already.
+	Begun func() []wire.Addr
 	// marks are those of its parts, if it is in parts and they are known.
 	inParts bool
 	marks   []byte
@@ -89,7 +91,7 @@ func (s *Service) PublishDraft(ctx context.Context, draft Draft, waiting func(re
 		}
 	}
 	p := &publication{recruiter: s.newRecruiter(s.identify(ctx, proposal), files, waiting), draft: draft}
-	p.mayBeBound, p.twoRacks = plan.Of(ctx).Generation > 0, true
+	p.mayBeBound, p.twoRacks, p.begun = plan.Of(ctx).Generation > 0, true, draft.Begun
 	err := p.bind(ctx)
 	if err == nil {
 		return p.confirm(ctx)

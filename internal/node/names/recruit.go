@@ -46,9 +46,13 @@ type recruiter struct {
 	// steps has what each of those is doing, in the user's words, and said is the last reason that was given.
 	steps map[wire.Addr]string
 	said  string
-	// percents has how much of the files each last had, and measured when it was asked that.
-	percents map[wire.Addr]int64
-	measured map[wire.Addr]time.Time
+	// gauges has how much of the files each has had.
+	gauges map[wire.Addr]gauge
+	// trial is nil unless a chosen node has a challenger. Challenged are those that have had their turn for one.
+	trial      *trial
+	challenged map[wire.Addr]bool
+	// begun, if set, returns the machines that are taking the files already.
+	begun func() []wire.Addr
 	// crowded is when a node first lacked room while it held some for another publish.
 	crowded time.Time
 	// twoRacks is set if one rack will not do while the site has another. Settled is the node with which it had to, until reconsider.
@@ -66,7 +70,7 @@ func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting fun
 	return &recruiter{
 		Service: s, binding: b, files: files, waiting: waiting, began: time.Now(),
 		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{}, asked: map[wire.Addr]wire.Keeper{}, askedAgain: map[wire.Addr]bool{},
-		steps: map[wire.Addr]string{}, percents: map[wire.Addr]int64{}, measured: map[wire.Addr]time.Time{},
+		steps: map[wire.Addr]string{}, gauges: map[wire.Addr]gauge{}, challenged: map[wire.Addr]bool{},
 	}
 }
 
@@ -101,7 +105,11 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 			return err != nil
 		})
 		if done {
+			r.concludeTrial()
 			return nil
+		}
+		if isProposal := r.binding.Sequence == 0; isProposal && step != "" { // Only a proposal can be taken back from the loser.
+			r.challenge(ctx)
 		}
 		if step != "" && len(r.chosen) == count {
 			r.say(step)
@@ -113,7 +121,7 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 }
 
 func (r *recruiter) describeStep(addr wire.Addr) string {
-	if percent := r.percents[addr]; percent > 0 {
+	if percent := 100 * r.gauges[addr].last.held / max(sizeOf(r.files), 1); percent > 0 {
 		return fmt.Sprintf("%s, which has %d%%", r.steps[addr], percent)
 	}
 	return r.steps[addr]
@@ -162,11 +170,11 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 	if !r.told[node.Addr] {
 		request.Files = r.files
 	}
-	request.Measure = time.Since(r.measured[node.Addr]) >= time.Second
+	request.Measure = time.Since(r.gauges[node.Addr].last.at) >= measurePause
 	reply, err := call.Node(ctx, r.calls, peerOf(node), request)
 	r.told[node.Addr] = err == nil && reply.Copy != wire.CopyNone
-	if request.Measure {
-		r.percents[node.Addr], r.measured[node.Addr] = reply.Percent, time.Now()
+	if request.Measure && reply.Copy == wire.CopyFilling {
+		r.gauges[node.Addr] = r.gauges[node.Addr].with(reading{reply.Held, time.Now()})
 	}
 	switch {
 	case err == nil && reply.Copy == wire.CopyStalled:
@@ -183,14 +191,22 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 	return err == nil && reply.Copy == wire.CopyWhole, err
 }
 
+// placement returns the question of whom to ask next, for a copy beside this machine's.
+func (r *recruiter) placement() wire.PlaceCopy {
+	query := r.newPlacement(r.binding, sizeOf(r.files))
+	if query.Except = slices.AppendSeq(query.Except, maps.Keys(r.asked)); r.begun != nil {
+		query.Hints.Begun = r.begun()
+	}
+	return query
+}
+
 // choose picks nodes until there are count, if enough can be keepers now. It fails if all the others lack the room.
 func (r *recruiter) choose(ctx context.Context, count int) error {
 	for len(r.chosen) < count {
-		query := wire.PlaceCopy{Key: registry.Key(r.binding), Beside: r.asKeeper()}
+		query := r.placement()
 		if len(r.chosen) > 0 {
 			query.Beside = r.chosen[0]
 		}
-		query.Except = append(slices.Collect(maps.Keys(r.asked)), r.cfg.Self)
 		if r.settled != nil { // It comes before any machine of another site.
 			query.Except = slices.DeleteFunc(query.Except, func(addr wire.Addr) bool { return addr == r.settled.Addr })
 		}
@@ -278,8 +294,12 @@ func (r *recruiter) enlist(node wire.Keeper, hasCopy bool) {
 	if hasCopy {
 		r.steps[node.Addr] = fmt.Sprintf("checking the copy of %s on %s", r.binding, node.Addr)
 	} else {
-		r.steps[node.Addr] = fmt.Sprintf("making a copy of %s on %s", r.binding, node.Addr)
+		r.steps[node.Addr] = r.describeCopy(node.Addr)
 	}
+}
+
+func (r *recruiter) describeCopy(addr wire.Addr) string {
+	return fmt.Sprintf("making a copy of %s on %s", r.binding, addr)
 }
 
 // retires reports whether the node is drained or its disk is failing, so that it does not make its rack count.

@@ -49,6 +49,7 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 // Listing returns the files of a binding. It waits until a machine that has their list answers.
 func (s *Service) Listing(ctx context.Context, b wire.Binding, waiting func(reason string)) (source.Listing, error) {
 	files, err := s.filesOf(ctx, b, waiting)
+	s.host.AwaitDrafts(ctx, b.Name, b.Tag)
 	_, name := source.SplitRepo(b.Name)
 	info, _ := json.Marshal(map[string]any{"id": name, "tags": []string{}}) // It is plain data.
 	return source.Listing{

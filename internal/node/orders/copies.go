@@ -91,6 +91,7 @@ func (c *copies) run(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		goals, changed := c.goals(func(o registry.Order) bool { return o.Selects(c.cfg.Site, c.cfg.Self) })
+		stopFollowing := c.follow(goals)
 		for again := true; again; {
 			c.load()
 			c.review(ctx, goals)
@@ -110,6 +111,22 @@ func (c *copies) run(ctx context.Context) {
 			case <-ctx.Done():
 				again = false
 			}
+		}
+		stopFollowing()
+	}
+}
+
+// follow is [Config.Follow] for the targets of some goals.
+func (c *copies) follow(goals []goal) (stop func()) {
+	var stops []func()
+	for _, g := range goals {
+		if _, many := g.order.Organisation(); !many && c.cfg.Follow != nil {
+			stops = append(stops, c.cfg.Follow(g.order.Single(), source.Filter{Include: g.order.Include, Exclude: g.order.Exclude}))
+		}
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
 		}
 	}
 }

@@ -22,6 +22,8 @@ const (
 // Watch is a wait for news of a target.
 type Watch struct {
 	Target source.Target `json:"target"`
+	// Wants, if set, selects the files that the watcher will have this machine get.
+	Wants *source.Filter `json:"wants,omitempty"`
 	// Seen is the Digest of the last News, or zero for an answer at once.
 	Seen uint64 `json:"seen,omitempty"`
 	// From is how far the watcher has come through the tags of a published name, once it has a place among them.

@@ -37,6 +37,8 @@ type Config struct {
 	// Keeper keeps the ordered copies.
 	Keeper *keep.Keeper
 	Log    *slog.Logger
+	// Follow, if set, has the machine take some files of a target's next version during its publish, until stop is called.
+	Follow func(source.Target, source.Filter) (stop func())
 }
 
 // Fleet is the site's table, and the way to other nodes. It is a [names.Service].

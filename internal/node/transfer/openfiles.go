@@ -118,10 +118,10 @@ func (s *openFiles) loadedSlot(key source.Key) *slot {
 }
 
 // operate runs op off the loop, after the file's earlier operations. It then runs the function that op returns on the
-// loop, unless the file has been closed meanwhile. It does nothing for a cached file.
+// loop, unless the file has been closed meanwhile. It does nothing for a cached file or a draft, which are never sealed.
 func (s *openFiles) operate(key source.Key, op func(sl *slot) (result func())) {
 	sl := s.slots[key]
-	if sl.cache != nil {
+	if sl.cache != nil || key.Kind == source.Draft {
 		return
 	}
 	s.turns[key].Take(s.loop.Queue, func() {
@@ -225,7 +225,7 @@ func (s *openFiles) Close(key source.Key) {
 // noteLate is called for a piece that has been stored. If its file has been closed meanwhile, the core has told the site of
 // that without the piece, or has forgotten it. So the file is looked at again.
 func (s *openFiles) noteLate(key source.Key) {
-	if s.slots[key] == nil {
+	if s.slots[key] == nil && key.Kind != source.Draft {
 		s.retryLater(key, nil)
 		s.retry(key)
 	}

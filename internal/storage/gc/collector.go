@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
@@ -41,6 +42,8 @@ type Config struct {
 	Published Publications
 	// Closed, if set, reports whether the name of a listing that was public has been refused since.
 	Closed func(catalog.Item) bool
+	// Unbound, if set, reports whether a file has come for an addition or a publish that has not succeeded.
+	Unbound func(source.Key) bool
 	// Meaning, if set, says what else a name in a request may stand for.
 	Meaning func(name string) inventory.Meaning
 	// Drained, if set, reports whether the machine is being retired.

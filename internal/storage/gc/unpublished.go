@@ -13,7 +13,7 @@ import (
 // A worker that follows a training run caches every step, and each is more recently used than its base model. So the steps whose
 // tags have ended are evicted before all other cache, and `kettle gc` removes them.
 
-// unpublishedFiles returns the stored files that only unpublished releases list.
+// unpublishedFiles returns the stored files that only unpublished releases list, or that have come for a tag that was never bound.
 func (g *Collector) unpublishedFiles() map[source.Key]bool {
 	files := map[source.Key]bool{}
 	if g.cfg.Published == nil {
@@ -24,6 +24,11 @@ func (g *Collector) unpublishedFiles() map[source.Key]bool {
 			if g.cfg.Store.Has(e.Key) {
 				files[e.Key] = true
 			}
+		}
+	}
+	for _, key := range g.cfg.Store.Keys() {
+		if key.Kind == source.Draft || g.cfg.Unbound != nil && g.cfg.Unbound(key) {
+			files[key] = true
 		}
 	}
 	if len(files) == 0 { // The rest of the catalog need not be read.
