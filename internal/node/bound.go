@@ -10,21 +10,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
-// A publish may fail after its keepers have taken their copies. So those are closed, as the publisher's files are, until a tag is bound.
+// A publish may fail after its keepers have taken their copies. So until a tag is bound those are closed, as the publisher's files are, and
+// their list is in no catalog.
 
-// closeUntilBound is called before a keeper takes its copy of some files, and what it returns afterwards.
-func (n *Node) closeUntilBound(files []source.Entry) (after func()) {
-	bound := func() bool {
-		return slices.ContainsFunc(n.names.Titles(source.Listing{Files: files}.Sum()), func(t inventory.Title) bool { return len(t.Revisions) > 0 })
-	}
-	if !bound() {
-		n.listings.ExpectImported(source.Keys(files))
-	}
-	return func() {
-		if bound() {
-			n.listings.OpenImported(source.Keys(files))
-		}
-	}
+// isBound reports whether some tag has exactly the files of a listing.
+func (n *Node) isBound(listing source.Listing) bool {
+	return slices.ContainsFunc(n.names.Titles(listing.Sum()), func(t inventory.Title) bool { return len(t.Revisions) > 0 })
 }
 
 // openBound opens the copies that this node keeps as their tags are bound, until ctx ends.

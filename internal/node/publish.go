@@ -212,8 +212,21 @@ func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.
 
 // FetchCopy implements names.Host. It is an ordinary pull from peers, which delivers nothing.
 func (n namesHost) FetchCopy(ctx context.Context, files []source.Entry, progress func(status.File), sealed keep.Sealed) error {
-	defer n.closeUntilBound(files)()
-	return n.Fetch(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now()}, files, "", progress, sealed)
+	listing := source.Listing{Files: files, Taken: time.Now()}
+	unbound := !n.isBound(listing)
+	if unbound {
+		n.listings.ExpectImported(source.Keys(files))
+	}
+	err := n.fetch(ctx, source.Target{}, listing, files, manner{unlisted: unbound}, "", progress, sealed)
+	if n.isBound(listing) {
+		n.listings.OpenImported(source.Keys(files))
+	}
+	return err
+}
+
+// Promised implements names.Host.
+func (n namesHost) Promised(ctx context.Context, files []source.Entry) {
+	n.listings.NotePublished(ctx, source.Listing{Files: files, Taken: time.Now()})
 }
 
 // AwaitDrafts implements names.Host.

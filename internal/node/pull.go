@@ -63,6 +63,8 @@ type manner struct {
 	delivery bool
 	// stock is set if nobody is given the files, which then need no check from the disk.
 	stock bool
+	// unlisted is as in [listings.Permit].
+	unlisted bool
 }
 
 func (n *Node) fetchPart(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
@@ -71,6 +73,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	sealed, end := n.meterPull(len(entries), sealed)
 	defer func() { end(err) }()
 	permit := n.listings.NewPermit(target, listing, token)
+	permit.Unlisted = how.unlisted
 	allowed, err := permit.Begin(ctx, func(reason string) {
 		for _, e := range entries[:min(len(entries), 1)] {
 			update(status.File{Path: e.Path, Key: e.Key, Waiting: reason})

@@ -17,6 +17,9 @@ import (
 // Permit is one caller's permission to be given the files of a listing, which it keeps current.
 // It belongs to the caller's goroutine.
 type Permit struct {
+	// Unlisted, if set before any save, keeps the listing out of the catalog, through which anyone could pull it by identifier.
+	Unlisted bool
+
 	service  *Service
 	question wire.Question
 	token    string
@@ -101,10 +104,14 @@ func (p *Permit) SaveChosen(ctx context.Context, files []source.Entry) {
 
 // SaveFiles remembers the listing, with what the delivery of some files has shown of them.
 func (p *Permit) SaveFiles(ctx context.Context, files map[string]Delivered) {
-	p.service.saves.files(ctx, p.question, p.listing, files)
+	if !p.Unlisted {
+		p.service.saves.files(ctx, p.question, p.listing, files)
+	}
 }
 
 // SaveRelease is SaveFiles for files that were asked for together. They can then be pulled by their identifier.
 func (p *Permit) SaveRelease(ctx context.Context, files map[string]Delivered) {
-	p.service.saves.release(ctx, p.question, p.listing, files)
+	if !p.Unlisted {
+		p.service.saves.release(ctx, p.question, p.listing, files)
+	}
 }

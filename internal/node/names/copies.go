@@ -391,6 +391,7 @@ func (c *copies) settle(key uint64, b wire.Binding) (ended *endedCopy) {
 		err := c.promises.Save(c.service.ctx, key, promise{b, s.Files})
 		if err == nil {
 			c.writeReceipt(key)
+			c.service.host.Promised(c.service.ctx, s.Files)
 		}
 		defer c.service.host.KeptChanged()
 		c.mu.Lock()

@@ -47,6 +47,8 @@ type machine struct {
 	roster, side []*machine
 	// sent counts its messages on ForCalls links.
 	sent atomic.Int64
+	// held is how many bytes it has of the copy that is under way.
+	held atomic.Int64
 	// onKeep, if set, sees each request of its to keep a copy.
 	onKeep func(wire.KeepCopy)
 	secure func(ctx context.Context, files []source.Entry, moved func()) error
@@ -336,8 +338,9 @@ func (m *machine) Files(wire.Binding) []source.Entry {
 	return get(m, &m.cache)
 }
 func (*machine) KeptChanged()                                {}
+func (*machine) Promised(context.Context, []source.Entry)    {}
 func (*machine) AwaitDrafts(context.Context, string, string) {}
-func (*machine) Held([]source.Entry) int64                   { return 0 }
+func (m *machine) Held([]source.Entry) int64                 { return m.held.Load() }
 func (m *machine) Traded([]source.Key) []source.Key          { return get(m, &m.traded) }
 func (*machine) Complete(string, [16]byte) []manifest.Hash   { return nil }
 

@@ -111,6 +111,8 @@ type Host interface {
 	Files(b wire.Binding) []source.Entry
 	// CatalogFiles is Files for a list that the catalog has as it is. It may be called before the node runs.
 	CatalogFiles(b wire.Binding) []source.Entry
+	// Promised says that the node has promised to keep the files of a tag that is bound.
+	Promised(ctx context.Context, files []source.Entry)
 	// KeptChanged says that the node has promised or given up a copy, or has begun or ceased to be drained.
 	KeptChanged()
 	// Traded returns those of some files that neighbours are downloading.
