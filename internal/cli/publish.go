@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/cli/watch"
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/scan"
@@ -92,6 +93,7 @@ was published last.
 
 With --part, run one command for each part, at the same time, on any machines.
 Each waits until the whole is published, and prints the identifier of the whole.
+Each part of a large release has its own two machines, so none needs room for all.
 ` + publisherHelp + exitHelp,
 		Example: `  kettle publish checkpoints/900 team/policy@step-900
   kettle publish checkpoints/901 team/policy@step-901 --keep 3 --exclude 'optimizer*'
@@ -222,8 +224,11 @@ func afterRestart(err error, planned plan.Plan, target source.Target) error {
 
 // announce prints the outcome of a publish.
 func (o releaseOptions) announce(cmd *cobra.Command, target source.Target, report releaseReport) error {
-	cmd.PrintErrf("Published %s. Every user of the fleet can read it. It is kept on %s and %s.\n",
-		target, report.Keepers[0], report.Keepers[1])
+	where := fmt.Sprintf("It is kept on %s and %s", report.Keepers[0], report.Keepers[1])
+	if len(report.Keepers) > registry.Copies {
+		where = fmt.Sprintf("Each part is kept on two of %d machines", len(report.Keepers))
+	}
+	cmd.PrintErrf("Published %s. Every user of the fleet can read it. %s.\n", target, where)
 	if len(report.Retired) > 0 {
 		cmd.PrintErrf("Unpublished %s.\n", english.WordSeries(report.Retired, "and"))
 	}

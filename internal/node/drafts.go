@@ -48,7 +48,7 @@ type draftedFile struct {
 
 // beginHeadStart offers the large new files of an import to the likely keepers, and to the followers of their name. It returns nil if
 // there is none.
-func (n *Node) beginHeadStart(ctx context.Context, target source.Target, plan *importPlan) *headStart {
+func (n *Node) beginHeadStart(ctx context.Context, target source.Target, part source.Part, plan *importPlan) *headStart {
 	h := &headStart{node: n, files: map[int]*draftedFile{}}
 	var offered []wire.DraftFile
 	var size int64
@@ -64,7 +64,7 @@ func (n *Node) beginHeadStart(ctx context.Context, target source.Target, plan *i
 	h.offer = n.drafts.Offer(target, offered)
 	ctx, h.stopChoosing = context.WithCancel(ctx)
 	h.choosing.Go(func() {
-		for _, addr := range n.names.LikelyKeepers(ctx, target, size) {
+		for _, addr := range n.names.LikelyKeepers(ctx, target, part, size) {
 			h.offer.AddKeeper(call.Peer{Addr: addr, Site: n.cfg.Site})
 			h.mu.Lock()
 			h.keepers = append(h.keepers, addr)

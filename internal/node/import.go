@@ -41,6 +41,7 @@ type importManner struct {
 	byUser bool
 	// publishes is set for a publish. Other machines then take the files meanwhile, and its keepers read them back from their disks.
 	publishes source.Target
+	part      source.Part
 	// show is told the progress every second.
 	show func(percent int64)
 }
@@ -70,7 +71,7 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder bool, h
 	_, bytes := room.Stored()
 	n.rush(len(files), bytes)
 	if how.isPublish() {
-		headStart := n.beginHeadStart(ctx, how.publishes, plan)
+		headStart := n.beginHeadStart(ctx, how.publishes, how.part, plan)
 		in.headStart, in.Release = headStart, func() {
 			headStart.end()
 			release()

@@ -89,7 +89,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return n.names.PublishPart(ctx, target, part, shards, nil, waiting)
 	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
-	in, err := n.importFiles(ctx, files, folder, importManner{publishes: target, show: func(percent int64) {
+	in, err := n.importFiles(ctx, files, folder, importManner{publishes: target, part: part, show: func(percent int64) {
 		waiting(n.names.WithTrouble(fmt.Sprintf("the node is %d%% through storing and hashing the files", percent)))
 	}})
 	defer in.Release()
@@ -211,8 +211,8 @@ func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.
 }
 
 // FetchCopy implements names.Host. It is an ordinary pull from peers, which delivers nothing.
-func (n namesHost) FetchCopy(ctx context.Context, files []source.Entry, progress func(status.File), sealed keep.Sealed) error {
-	listing := source.Listing{Files: files, Taken: time.Now()}
+func (n namesHost) FetchCopy(ctx context.Context, listed, files []source.Entry, progress func(status.File), sealed keep.Sealed) error {
+	listing := source.Listing{Files: listed, Taken: time.Now()}
 	unbound := !n.isBound(listing)
 	if unbound {
 		n.listings.ExpectImported(source.Keys(files))
@@ -225,8 +225,8 @@ func (n namesHost) FetchCopy(ctx context.Context, files []source.Entry, progress
 }
 
 // Promised implements names.Host.
-func (n namesHost) Promised(ctx context.Context, files []source.Entry) {
-	n.listings.NotePublished(ctx, source.Listing{Files: files, Taken: time.Now()})
+func (n namesHost) Promised(ctx context.Context, listed, files []source.Entry) {
+	n.listings.NotePublished(ctx, source.Listing{Files: listed, Taken: time.Now()}, files)
 }
 
 // AwaitDrafts implements names.Host.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -38,6 +39,10 @@ type Binding struct {
 	Tentative bool `cbor:"9,keyasint,omitzero" json:"tentative,omitzero"`
 	// Place counts this binding and those of its name that were known when it was made.
 	Place int `cbor:"10,keyasint,omitzero" json:"place,omitzero"`
+	// Division says how this publish's copies are divided. Share is set only where a value stands for one share's copies, and never in
+	// the table.
+	Division Division `cbor:"11,keyasint,omitzero" json:"division,omitempty"`
+	Share    int      `cbor:"12,keyasint,omitzero" json:"share,omitzero"`
 	// Attempt is set in a proposal only. Its keepers hold the files until the voters have agreed not to bind this attempt.
 	Attempt uint64 `cbor:"30,keyasint,omitzero" json:"attempt,omitzero"`
 }
@@ -232,11 +237,16 @@ type PlaceHints struct {
 	// Previous is the key of the name's latest binding, against which the files may come as deltas. Size is that of the new files.
 	Previous uint64 `cbor:"3,keyasint,omitzero"`
 	Size     int64  `cbor:"4,keyasint,omitzero"`
+	// Share is set, in place of those, for a share of a release with a name. The shares of one name take turns at the machines.
+	Share int    `cbor:"5,keyasint,omitzero"`
+	Name  string `cbor:"6,keyasint,omitzero"`
 }
 
 func (*PlaceCopy) returns(PlaceReply) {}
 
-func (r *PlaceCopy) valid() bool { return r.Beside.valid() }
+func (r *PlaceCopy) valid() bool {
+	return r.Beside.valid() && r.Hints.Share >= 0 && r.Hints.Share <= MaxShares
+}
 
 // PlaceReply answers a PlaceCopy.
 type PlaceReply struct {
@@ -255,14 +265,14 @@ func (r *PlaceReply) valid() bool {
 	return all(r.Keepers, Keeper.valid) && all(r.Candidates, Keeper.valid) && unsetOrValid(r.Apart) && validSites(r.Unanswered)
 }
 
-// FindKeepers asks a coordinator which lasting machines have promised a whole copy of the binding with a key.
+// FindKeepers asks a coordinator which lasting machines have promised a whole copy of the binding with a key, or of one of its shares.
 type FindKeepers struct {
 	Key uint64 `cbor:"1,keyasint"`
 }
 
 func (*FindKeepers) returns(KeeperList) {}
 
-// KeeperList answers a FindKeepers.
+// KeeperList answers a FindKeepers. It has a keeper once for each such copy, which is the only one in its Copies.
 type KeeperList struct {
 	Keepers []Keeper `cbor:"1,keyasint,omitempty"`
 }
@@ -359,7 +369,8 @@ const maxNameCount = 1 << 62
 // Valid reports whether a binding from another node is within range.
 func (b Binding) Valid() bool {
 	_, err := source.ParsePublished(b.String())
-	return err == nil && !b.ID.IsZero() && b.Sequence < maxNameCount && b.Generation < maxNameCount && len(b.File) <= MaxFileName
+	divided := b.Division.valid() && (b.Share == 0 || slices.Contains(b.Division.Shares(), b.Share))
+	return err == nil && divided && !b.ID.IsZero() && b.Sequence < maxNameCount && b.Generation < maxNameCount && len(b.File) <= MaxFileName
 }
 
 func (n Namespace) valid() bool { return source.CheckNamespace(n.Name) == nil && n.Age >= 0 }

@@ -25,8 +25,9 @@ type PartCall struct {
 	Problem   *errcode.Error `cbor:"9,keyasint,omitzero"`
 	// Company repeats that of the last reply, which shows that the command was running after all others had come.
 	Company uint64 `cbor:"10,keyasint,omitzero"`
-	// Shards comes with the files.
+	// Shards comes with the files. So does Holder, which is the machine that has them.
 	Shards source.Shards `cbor:"11,keyasint,omitzero"`
+	Holder Keeper        `cbor:"12,keyasint,omitzero"`
 }
 
 func (*PartCall) returns(PartReply) {}
@@ -43,11 +44,18 @@ type PartReply struct {
 	Company uint64 `cbor:"5,keyasint,omitzero"`
 	// Marks comes with Whole, and has the start of each part's Sum, in order.
 	Marks []byte `cbor:"6,keyasint,omitempty"`
+	// So does Division, with the holder of each share's first part, by share. Holders is empty if the shares do not follow the parts.
+	Division Division `cbor:"7,keyasint,omitzero"`
+	Holders  []Keeper `cbor:"8,keyasint,omitempty"`
 }
 
 func (c *PartCall) valid() bool {
-	return short(c.Name) && short(c.Tag) && c.Part.Check() == nil && validProblem(c.Problem) &&
+	return short(c.Name) && short(c.Tag) && c.Part.Check() == nil && validProblem(c.Problem) && unsetOrValidKeeper(c.Holder) &&
 		validListing(&source.Listing{Files: c.Files})
 }
 
-func (r *PartReply) valid() bool { return validListing(&source.Listing{Files: r.Whole}) }
+func (r *PartReply) valid() bool {
+	return validListing(&source.Listing{Files: r.Whole}) && r.Division.valid() && upTo(MaxShares, r.Holders, unsetOrValidKeeper)
+}
+
+func unsetOrValidKeeper(k Keeper) bool { return unsetOrValid(k.Addr) && short(k.Site) && short(k.Rack) }

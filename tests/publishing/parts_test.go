@@ -1,9 +1,16 @@
 package publishing
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -85,4 +92,46 @@ func TestAPartMayBeEmptyButNotEveryPart(t *testing.T) {
 		}
 	}
 	f.expect(f.here[0], "team/policy", "two")
+}
+
+func TestAReleaseThatNoMachineHasRoomForOutlivesAKeeperAndIsRemovedWithItsTag(t *testing.T) {
+	const ranks, size = 4, 17 << 20
+	f := start(t, 6, 0, "--quota", "60MiB", "--bootstrap-expect", "6")
+	contents, waits := map[string][]byte{}, []func() cluster.Result{}
+	for i := range ranks {
+		path := fmt.Sprintf("rank-%d.bin", i)
+		contents[path] = make([]byte, size)
+		_, _ = rand.Read(contents[path])
+		folder := f.write(map[string][]byte{path: contents[path], "config.json": []byte("{}")})
+		waits = append(waits, startPart(f.here[2+i], folder, fmt.Sprintf("%d/%d", i+1, ranks)))
+	}
+	for _, wait := range waits {
+		if r := wait(); r.Code != 0 || !strings.Contains(r.Stderr, "Each part is kept on two of") {
+			t.Fatalf("a part ends with %+v", r)
+		}
+	}
+	f.wipe(f.here[2])
+	reader := f.Me().Serve("--spot")
+	folder := f.Me().Home
+	f.kettle(0, reader, "pull", "team/policy@v2", "--to", folder)
+	for path, want := range contents {
+		if got, err := os.ReadFile(filepath.Join(folder, path)); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s is wrong: %v", path, err)
+		}
+	}
+	// copies counts the ranks' files on the lasting machines, in those releases that pass a test.
+	copies := func(counts func(inventory.Summary) bool) (copies int64) {
+		for _, n := range without(f.here, f.here[2]) {
+			for _, r := range f.releases(n) {
+				if counts(r) {
+					copies += r.Sealed.Bytes / size
+				}
+			}
+		}
+		return copies
+	}
+	isKept := func(r inventory.Summary) bool { return r.Published }
+	f.Await("the lost copies have been replaced", func() bool { return copies(isKept) >= 2*ranks })
+	f.kettle(0, reader, "unpublish", "team/policy@v2")
+	f.Await("the keepers have removed their shares", func() bool { return copies(func(r inventory.Summary) bool { return r.Name == "team/policy" }) == 0 })
 }

@@ -54,6 +54,7 @@ func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
 		bound := owners[0]
 		known, _ := t.Publish(IDOf(proposal))
 		bound.Nonce, bound.Generation, bound.Tentative = proposal.Nonce, max(proposal.Generation, known.Generation), false
+		bound.Division = proposal.Division
 		return bound, nil
 	}
 	proposal.Sequence, proposal.Place = max(proposal.Sequence, 1), len(entered)+1

@@ -109,6 +109,7 @@ func ReadVerdict(answer []byte) (wire.Binding, error) {
 // Records returns the records of some publishes.
 func Records(publishes ...wire.Binding) (records [][]byte) {
 	for _, b := range publishes {
+		b.Share = 0
 		records = append(records, encode(record{Publish: &b}))
 	}
 	return records

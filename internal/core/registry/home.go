@@ -26,8 +26,11 @@ func PartMark(sum manifest.Hash) []byte { return sum[:partMarkSize] }
 // Record returns what to merge.
 func (h Home) Record() []byte { return encode(record{Home: &h}) }
 
-// Homes returns the sites in which a binding is known to have been published.
+// Homes returns the sites in which the binding or the share with a key is known to have been published.
 func (t *Table) Homes(key uint64) (sites []string) {
+	if share, found := t.share(key); found {
+		key = Key(share)
+	}
 	for _, h := range t.homes[key] {
 		sites = append(sites, h.Site)
 	}

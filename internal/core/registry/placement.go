@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -99,7 +100,7 @@ func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
 
 // CandidatesBy is Candidates for a release that a publisher is waiting for.
 func (c *CopyIndex) CandidatesBy(key uint64, first wire.Keeper, hints wire.PlaceHints) (nodes []wire.Keeper) {
-	bases := c.bases(first, hints)
+	bases, turns := c.bases(first, hints), c.turns(first.Site, hints)
 	states := map[wire.Addr]wire.CopyState{}
 	for _, h := range c.copies[key] {
 		if _, said := states[h.Addr]; !said || h.state != wire.CopyCached {
@@ -113,6 +114,7 @@ func (c *CopyIndex) CandidatesBy(key uint64, first wire.Keeper, hints wire.Place
 				Keeper: node, failed: state == wire.CopyRefused || state == wire.CopyStalled,
 				farSite: node.Site != first.Site, sameRack: SameRack(node, first),
 				slow: slices.Contains(hints.Slow, node.Addr), begun: slices.Contains(hints.Begun, node.Addr), hasBase: bases[node.Addr],
+				turn:  turns[node.Addr],
 				state: state, busy: c.busy[node.Addr], draw: hash(key, node.Addr),
 			})
 		}
@@ -139,13 +141,35 @@ func (c *CopyIndex) bases(first wire.Keeper, hints wire.PlaceHints) map[wire.Add
 	return bases
 }
 
+// turns spreads the shares of a release, which are placed at the same moment. A site's machines form a ring for each name, and each
+// share starts one machine further on. So a share also goes where it went for the last tag. It returns how far each is from that start.
+func (c *CopyIndex) turns(site string, hints wire.PlaceHints) map[wire.Addr]int {
+	if hints.Share == 0 {
+		return nil
+	}
+	type seat struct {
+		addr wire.Addr
+		draw uint64
+	}
+	var ring []seat
+	for _, node := range within(c.nodes, site) {
+		ring = append(ring, seat{node.Addr, hash(strings.ToLower(hints.Name), node.Addr)})
+	}
+	slices.SortFunc(ring, func(a, b seat) int { return cmp.Compare(a.draw, b.draw) })
+	turns := map[wire.Addr]int{}
+	for turn := range ring {
+		turns[ring[(hints.Share+turn)%len(ring)].addr] = turn
+	}
+	return turns
+}
+
 // candidate is a machine, and what ranks it.
 type candidate struct {
 	wire.Keeper
 	failed, farSite, sameRack bool
 	slow, begun, hasBase      bool
 	state                     wire.CopyState
-	busy                      int
+	turn, busy                int
 	draw                      uint64
 }
 
@@ -160,6 +184,7 @@ func (a candidate) compare(b candidate) int {
 		cmp.Compare(b.state, a.state),
 		cmp.Compare(count(b.begun), count(a.begun)),
 		cmp.Compare(count(a.slow), count(b.slow)),
+		cmp.Compare(a.turn, b.turn),
 		cmp.Compare(count(b.hasBase), count(a.hasBase)),
 		cmp.Compare(a.busy, b.busy),
 		cmp.Compare(a.Bytes, b.Bytes),

@@ -41,6 +41,8 @@ type Table struct {
 	byName     map[string][]uint64
 	bySum      map[manifest.Hash][]uint64
 	namespaces map[string]bool
+	// divisions has those of all publishes, by the keys of their shares without shareBits.
+	divisions map[uint64]division
 	// lapses has the attempts that have lapsed, and homes those of each key.
 	lapses             map[PublishID][]uint64
 	homes              map[uint64][]Home
@@ -66,6 +68,9 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 	if len(t.publishes(key)) == 0 {
 		t.index(key, b)
 	}
+	if b.Share = 0; b.Division != "" {
+		put(&t.divisions, divisionKey(b), division{key, b.Division})
+	}
 	in := &t.buckets[key%wire.NameBuckets]
 	var old wire.Binding
 	if i := t.findPublish(key, b.Nonce); i >= 0 {
@@ -84,6 +89,7 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 func join(b, other wire.Binding) wire.Binding {
 	b.Name = min(b.Name, other.Name) // They differ at most in case.
 	b.Generation, b.File = max(b.Generation, other.Generation), max(b.File, other.File)
+	b.Division = max(b.Division, other.Division) // They do not differ, since a command plans it with the nonce.
 	return firstBound(b, other)
 }
 
@@ -125,20 +131,25 @@ func (t *Table) index(key uint64, b wire.Binding) {
 	t.namespaces[source.Namespace(b.Name)] = true
 }
 
-// Get returns the binding with a key. Its newest live publish stands for it, or else its newest.
+// Get returns the binding or the share with a [CopyKey].
 func (t *Table) Get(key uint64) (wire.Binding, bool) {
 	publishes := t.publishes(key)
 	if len(publishes) == 0 {
-		return wire.Binding{}, false
+		return t.share(key)
 	}
-	b := slices.MaxFunc(publishes, func(a, b wire.Binding) int {
+	return standIn(publishes, publishes), true
+}
+
+// standIn returns the newest of some publishes that is live, or else the newest, in the place that all of their binding's give it.
+func standIn(some, publishes []wire.Binding) wire.Binding {
+	b := slices.MaxFunc(some, func(a, b wire.Binding) int {
 		return cmp.Or(cmp.Compare(count(a.Live()), count(b.Live())), cmp.Compare(a.Generation, b.Generation),
 			cmp.Compare(a.Nonce, b.Nonce))
 	})
 	for _, other := range publishes {
 		b = firstBound(b, other)
 	}
-	return b, true
+	return b
 }
 
 // All yields every binding with its key, in no order.

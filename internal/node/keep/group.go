@@ -31,7 +31,9 @@ type Contents struct {
 	// Release names the files for `kettle ls`.
 	Release inventory.Release
 	Files   []source.Entry
-	size    int64
+	// Listed, if set, has all the files of a release of which the copy is a share.
+	Listed []source.Entry
+	size   int64
 }
 
 // NewContents returns some files under a name. The release's Paths must have the key of each file.

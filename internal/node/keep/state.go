@@ -8,8 +8,8 @@ import (
 
 // State describes one copy at one moment. An owner without a copy has a state in which only Due is set.
 type State struct {
-	// Files is nil until they are known.
-	Files []source.Entry
+	// Files is nil until they are known. Listed is as in [Contents].
+	Files, Listed []source.Entry
 	// Protected is set while the files cannot be evicted.
 	Protected bool
 	// Whole is set while the store has every file, and no user can overwrite any.
@@ -61,7 +61,7 @@ func (g *Group) State(owner Owner) State {
 		s.Idle = time.Since(c.moved)
 	}
 	if c.contents != nil {
-		s.Files, s.Size = c.contents.Files, c.contents.size
+		s.Files, s.Listed, s.Size = c.contents.Files, c.contents.Listed, c.contents.size
 	}
 	if c.whole {
 		s.Held = s.Size

@@ -48,10 +48,10 @@ func (s *Service) OpenImported(files []source.Key) {
 	g.warn(errors.Join(g.ledger.Settle(keys), g.ledger.Belong(listed, ledger.Anyone)))
 }
 
-// NotePublished records the files of a published release, which have their roots, as one that can be pulled by its identifier.
-func (s *Service) NotePublished(ctx context.Context, listing source.Listing) {
-	notes := make(map[string]Delivered, len(listing.Files))
-	for _, e := range listing.Files {
+// NotePublished saves the listing of a published release, whose files have their roots, as a pull of some of those would.
+func (s *Service) NotePublished(ctx context.Context, listing source.Listing, files []source.Entry) {
+	notes := make(map[string]Delivered, len(files))
+	for _, e := range files {
 		notes[e.Path] = Delivered{Root: e.Root, ID: manifest.FileID(e.Key.Size, e.Key.Digest, e.Root)}
 	}
 	s.saves.release(ctx, s.question(source.Target{}, ""), listing, notes)

@@ -25,7 +25,7 @@ func (s *Service) handleCalls() {
 
 	handleAsCoordinator(s, (*coordinator).place)
 	handleAsCoordinator(s, func(c *coordinator, _ context.Context, _ wire.Link, query *wire.FindKeepers) (wire.KeeperList, error) {
-		return wire.KeeperList{Keepers: registry.NewCopyIndex(c.keepers()).Having(query.Key, wire.CopyWhole)}, nil
+		return wire.KeeperList{Keepers: c.wholeKeepers(query.Key)}, nil
 	})
 	call.Handle(s.calls, s.serveKeep)
 	call.Handle(s.calls, func(ctx context.Context, _ wire.Link, order *wire.TrimCopy) (wire.NoResult, error) {
@@ -62,11 +62,11 @@ func (s *Service) serveNotice(_ context.Context, _ wire.Link, notice *wire.NameN
 
 func (s *Service) serveKeep(_ context.Context, _ wire.Link, request *wire.KeepCopy) (reply wire.KeepReply, err error) {
 	if request.Withdrawn {
-		s.copies.endProposal(registry.Key(request.Binding), s.copies.proposalOf(*request))
+		s.copies.endProposal(registry.CopyKey(request.Binding), s.copies.proposalOf(*request))
 		return reply, nil
 	}
 	if reply.Copy, err = s.copies.keep(*request); request.Measure && reply.Copy == wire.CopyFilling {
-		reply.Held = s.host.Held(s.copies.files(request.Binding.Sum))
+		reply.Held = s.host.Held(s.copies.kept.State(registry.CopyKey(request.Binding)).Files)
 	}
 	_, reply.Crowded = errors.AsType[crowdedError](err)
 	return reply, err

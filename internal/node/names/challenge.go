@@ -92,7 +92,7 @@ func (g gauge) with(r reading) gauge {
 	return g
 }
 
-// trial is a challenger that copies beside a slow keeper. A recruiter has at most one at a time, and one in all for each keeper.
+// trial is a challenger that copies beside a slow keeper. A publish has at most one at a time, and one in all for each keeper of a share.
 type trial struct {
 	keeper, challenger wire.Keeper
 	// pace is the keeper's from before the trial. Passed is set once the challenger has been seen to be faster.
@@ -106,14 +106,18 @@ func (r *recruiter) challenge(ctx context.Context) {
 		r.judge(ctx)
 		return
 	}
-	size := sizeOf(r.files)
 	for _, node := range r.chosen {
 		g := r.gauges[node.Addr]
-		if size < minChallenged || r.challenged[node.Addr] || g.span() < paceWindow {
+		if r.size < minChallenged || r.challenged[node.Addr] || g.span() < paceWindow {
 			continue
 		}
 		if r.endsSoon(node) || !r.paces.isSlow(g.pace()) {
 			continue
+		}
+		select {
+		case r.trials <- struct{}{}:
+		default: // Its outcome may show that this pace is fair.
+			return
 		}
 		r.challenged[node.Addr] = true
 		if other, found := r.findChallenger(ctx, node); found {
@@ -121,13 +125,14 @@ func (r *recruiter) challenge(ctx context.Context) {
 			r.steps[other.Addr] = r.describeCopy(other.Addr)
 			return
 		}
+		<-r.trials
 	}
 }
 
 // endsSoon reports whether a node whose pace is known will have all the files within a second.
 func (r *recruiter) endsSoon(node wire.Keeper) bool {
 	g := r.gauges[node.Addr]
-	return float64(sizeOf(r.files)-g.last.held) <= g.pace()
+	return float64(r.size-g.last.held) <= g.pace()
 }
 
 // findChallenger returns a machine that has not been asked, and would leave the copies as far apart as the keeper does.
@@ -165,17 +170,18 @@ func (r *recruiter) judge(ctx context.Context) {
 		} else {
 			r.paces.noteBeaten(t.keeper.Addr)
 		}
-		r.chosen[place], r.trial = t.challenger, nil
+		r.chosen[place] = t.challenger
 		r.dismiss(t.keeper)
+		r.endTrial()
 	case err != nil:
 		r.failed[t.challenger.Addr] = failure{time.Now(), err}
 		r.endTrial()
 	case t.passed || g.span() < trialTime:
-	case g.pace() > slowFactor*t.pace || g.last.held == sizeOf(r.files):
+	case g.pace() > slowFactor*t.pace || g.last.held == r.size:
 		t.passed = true
 	default:
-		r.endTrial()
 		r.paces.noteUnbeaten(max(t.pace, g.pace()))
+		r.endTrial()
 	}
 }
 
@@ -187,12 +193,13 @@ func (r *recruiter) concludeTrial() {
 	}
 }
 
-// endTrial dismisses the challenger, if there is one.
+// endTrial dismisses the challenger, unless that has been chosen.
 func (r *recruiter) endTrial() {
-	if t := r.trial; t != nil && !hasNode(r.chosen, t.challenger) {
-		r.dismiss(t.challenger)
+	if !hasNode(r.chosen, r.trial.challenger) {
+		r.dismiss(r.trial.challenger)
 	}
 	r.trial = nil
+	<-r.trials
 }
 
 // dismiss tells a node that its copy is not needed. If the node does not hear of that in time, its copy is trimmed later.

@@ -138,6 +138,21 @@ func (c *coordinator) index() *registry.CopyIndex {
 	return index
 }
 
+// wholeKeepers answers a [wire.FindKeepers].
+func (c *coordinator) wholeKeepers(key uint64) (nodes []wire.Keeper) {
+	var shares []wire.Binding
+	c.read(func(t *registry.Table) { shares = t.LiveShares(key) })
+	index := registry.NewCopyIndex(c.keepers())
+	for _, share := range shares {
+		whole := wire.Copy{Key: registry.CopyKey(share), State: wire.CopyWhole}
+		for _, node := range index.Having(whole.Key, whole.State) {
+			node.Copies = []wire.Copy{whole}
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // keepersForOtherSites returns this site's keepers, and a few lasting members at random.
 func (c *coordinator) keepersForOtherSites() []wire.Keeper {
 	keepers := c.ownKeepers()

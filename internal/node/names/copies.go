@@ -111,11 +111,11 @@ func (c *copies) state(key uint64, k *keptCopy) wire.CopyState {
 // node has to be told again.
 func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	b := request.Binding
-	key := registry.Key(b)
+	key := registry.CopyKey(b)
 	defer signal(c.service.wake)
 	c.kept.Look(key, retryPause) // Whoever asks is about to rely on the answer.
 	if b.Sequence == 0 {         // It may have been bound without its publisher's hearing of that.
-		b = cmp.Or(c.service.outcomeOf(b), b)
+		b = asShare(cmp.Or(c.service.outcomeOf(b), b), b)
 	}
 	if b.Sequence > 0 {
 		c.service.learn(b)
@@ -254,7 +254,7 @@ func (c *copies) sourceOf(key uint64, k *keptCopy) keep.Source {
 				s.cfg.Log.Warn("cannot keep a copy of a published release", "name", b, "error", err)
 			}
 		}()
-		files := c.kept.State(key).Files
+		files := c.kept.State(key).Listed
 		if files == nil {
 			if files, err = s.filesOf(ctx, b, attempt.Waiting); err != nil {
 				return err
@@ -263,7 +263,7 @@ func (c *copies) sourceOf(key uint64, k *keptCopy) keep.Source {
 		s.host.AwaitDrafts(ctx, b.Name, b.Tag)
 		contents := promise{b, files}.Contents()
 		fetch := func(ctx context.Context, progress func(status.File), sealed keep.Sealed) error {
-			return s.host.FetchCopy(ctx, files, progress, sealed)
+			return s.host.FetchCopy(ctx, files, contents.Files, progress, sealed)
 		}
 		if err = attempt.Secure(ctx, contents, fetch); relied || !errcode.Is(err, errcode.NoSpace) {
 			return err
@@ -271,18 +271,18 @@ func (c *copies) sourceOf(key uint64, k *keptCopy) keep.Source {
 		// The room may be that of a tag which has just been unpublished. Without the voters, this node's table has to do.
 		_ = s.agree(ctx)
 		c.review(s.ctx)
-		if err = attempt.Secure(ctx, contents, fetch); errcode.Is(err, errcode.NoSpace) && c.hasOtherProposals(key) {
+		if err = attempt.Secure(ctx, contents, fetch); errcode.Is(err, errcode.NoSpace) && c.hasOtherProposals(b) {
 			return crowdedError{err}
 		}
 		return err
 	}
 }
 
-func (c *copies) hasOtherProposals(key uint64) bool {
+func (c *copies) hasOtherProposals(b wire.Binding) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for other, k := range c.byKey {
-		if other != key && k.isProposed() {
+	for _, k := range c.byKey {
+		if k.isProposed() && registry.Key(k.binding) != registry.Key(b) {
 			return true
 		}
 	}
@@ -388,10 +388,10 @@ func (c *copies) settle(key uint64, b wire.Binding) (ended *endedCopy) {
 		relied := k.relied
 		k.binding, k.relied = b, true
 		c.mu.Unlock()
-		err := c.promises.Save(c.service.ctx, key, promise{b, s.Files})
+		err := c.promises.Save(c.service.ctx, key, promise{b, s.Listed})
 		if err == nil {
 			c.writeReceipt(key)
-			c.service.host.Promised(c.service.ctx, s.Files)
+			c.service.host.Promised(c.service.ctx, s.Listed, s.Files)
 		}
 		defer c.service.host.KeptChanged()
 		c.mu.Lock()
@@ -467,10 +467,10 @@ func (s *Service) asKeeper() wire.Keeper {
 	return wire.Keeper{Addr: s.cfg.Self, Site: s.cfg.Site, Rack: s.cfg.Rack}
 }
 
-// cached reports whether the store has all of a release. The endpoint sends an empty file without storing it.
+// cached reports whether the store has all of a release or a share. The endpoint sends an empty file without storing it.
 func (s *Service) cached(b wire.Binding) bool {
 	files := s.localFiles(b.Sum)
-	return files != nil && s.host.Has(slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool { return e.Key.Size == 0 }))
+	return files != nil && s.host.Has(slices.DeleteFunc(slices.Clone(filesOfShare(b, files)), func(e source.Entry) bool { return e.Key.Size == 0 }))
 }
 
 // files returns the list with a sum, if some copy has it.
@@ -481,7 +481,7 @@ func (c *copies) files(sum manifest.Hash) []source.Entry {
 		if k.binding.Sum != sum {
 			continue
 		}
-		if files := c.kept.State(key).Files; files != nil {
+		if files := c.kept.State(key).Listed; files != nil {
 			return files
 		}
 	}

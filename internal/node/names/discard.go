@@ -34,7 +34,7 @@ func (c *copies) discard(ctx context.Context, ended []endedCopy) {
 			c.mu.Lock()
 			c.spared = append(c.spared, e)
 			c.mu.Unlock()
-		default:
+		case !slices.ContainsFunc(due, func(b wire.Binding) bool { return registry.Key(b) == registry.Key(e.binding) }): // It may be in shares.
 			due = append(due, e.binding)
 		}
 	}

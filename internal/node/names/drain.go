@@ -40,11 +40,7 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 		if d.heardAll() && s.isStranded(registry.Key(b)) {
 			continue
 		}
-		needed, err := s.mayNeed(ctx, b, waiting)
-		if needed {
-			err = s.handOver(ctx, b, waiting)
-		}
-		switch {
+		switch needed, err := s.handOverShares(ctx, b, waiting); {
 		case errors.Is(err, errUnpublished):
 		case err != nil:
 			return outcome, err
@@ -57,6 +53,23 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	}
 	outcome.Unanswered = d.unanswered
 	return outcome, cmp.Or(err, ctx.Err())
+}
+
+// handOverShares hands over what may depend on this node of a release, and reports whether there was any.
+func (s *Service) handOverShares(ctx context.Context, b wire.Binding, waiting func(reason string)) (handed bool, _ error) {
+	for _, share := range s.liveShares(b) {
+		needed, err := s.mayNeed(ctx, share, waiting)
+		if needed {
+			handed, err = true, s.handOver(ctx, share, waiting)
+		}
+		if now, _ := s.binding(registry.Key(b)); errors.Is(err, errUnpublished) && now.Live() { // It is still published with other shares.
+			continue
+		}
+		if err != nil {
+			return handed, err
+		}
+	}
+	return handed, nil
 }
 
 // Drained reports whether the node is being retired.
@@ -137,18 +150,18 @@ func (s *Service) whilePublished(key uint64) func() (bool, error) {
 func (s *Service) mayNeed(ctx context.Context, b wire.Binding, waiting func(reason string)) (bool, error) {
 	stored := func(e source.Entry) bool { return e.Key.Size > 0 && s.host.Has([]source.Entry{e}) }
 	switch {
-	case s.copies.has(registry.Key(b)), s.cached(b):
+	case s.copies.has(registry.CopyKey(b)), s.cached(b):
 		return true, nil
-	case !slices.ContainsFunc(s.localFiles(b.Sum), stored):
+	case !slices.ContainsFunc(filesOfShare(b, s.localFiles(b.Sum)), stored):
 		return false, nil
 	}
-	placed, err := s.place(ctx, wire.PlaceCopy{Key: registry.Key(b), Beside: s.asKeeper()}, waiting)
+	placed, err := s.place(ctx, wire.PlaceCopy{Key: registry.CopyKey(b), Beside: s.asKeeper()}, waiting)
 	return len(placed.Keepers) > 0, err
 }
 
 // handOver gets two other nodes to keep a release and hash it, and then gives up this node's copy.
 func (s *Service) handOver(ctx context.Context, b wire.Binding, waiting func(reason string)) error {
-	key := registry.Key(b)
+	key := registry.CopyKey(b)
 	err := s.newRecruiter(b, s.localFiles(b.Sum), waiting).recruit(ctx, registry.Copies, s.whilePublished(key))
 	if err != nil {
 		return err

@@ -337,12 +337,12 @@ func (m *machine) Files(wire.Binding) []source.Entry {
 	time.Sleep(m.searchTime)
 	return get(m, &m.cache)
 }
-func (*machine) KeptChanged()                                {}
-func (*machine) Promised(context.Context, []source.Entry)    {}
-func (*machine) AwaitDrafts(context.Context, string, string) {}
-func (m *machine) Held([]source.Entry) int64                 { return m.held.Load() }
-func (m *machine) Traded([]source.Key) []source.Key          { return get(m, &m.traded) }
-func (*machine) Complete(string, [16]byte) []manifest.Hash   { return nil }
+func (*machine) KeptChanged()                                    {}
+func (*machine) Promised(_ context.Context, _, _ []source.Entry) {}
+func (*machine) AwaitDrafts(context.Context, string, string)     {}
+func (m *machine) Held([]source.Entry) int64                     { return m.held.Load() }
+func (m *machine) Traded([]source.Key) []source.Key              { return get(m, &m.traded) }
+func (*machine) Complete(string, [16]byte) []manifest.Hash       { return nil }
 
 func (m *machine) Discard(ctx context.Context, ended []wire.Binding) {
 	pause(ctx, get(m, &m.discardTime), nil)

@@ -26,10 +26,10 @@ func (m *machine) withKeeper(c Config) Config {
 }
 
 func (s machineStore) Verify(ctx context.Context, key source.Key) error {
-	return s.m.FetchCopy(ctx, []source.Entry{{Key: key}}, func(status.File) {}, nil)
+	return s.m.FetchCopy(ctx, nil, []source.Entry{{Key: key}}, func(status.File) {}, nil)
 }
 
-func (m *machine) FetchCopy(ctx context.Context, files []source.Entry, progress func(status.File), _ keep.Sealed) error {
+func (m *machine) FetchCopy(ctx context.Context, _, files []source.Entry, progress func(status.File), _ keep.Sealed) error {
 	secure, held := get(m, &m.secure), int64(0)
 	if secure == nil {
 		return nil

@@ -12,8 +12,14 @@ import (
 // This file has what package drafts needs to know of a release whose identifier is not known yet.
 
 // LikelyKeepers returns the other machines of this site that a publish of so many bytes would ask to keep them. It waits for nobody for long.
-func (s *Service) LikelyKeepers(ctx context.Context, target source.Target, size int64) (keepers []wire.Addr) {
-	query := s.newPlacement(wire.Binding{Name: target.Repo, Tag: target.Revision}, size)
+func (s *Service) LikelyKeepers(ctx context.Context, target source.Target, part source.Part, size int64) (keepers []wire.Addr) {
+	b := wire.Binding{Name: target.Repo, Tag: target.Revision}
+	if part.Count > 0 {
+		if b.Share = registry.ShareOf(part); !registry.IsDivided(size*int64(part.Count), part.Count) { // The parts may be about equal.
+			return nil
+		}
+	}
+	query := s.newPlacement(b, size)
 	for wanted := 1; len(keepers) < wanted; {
 		placed, err := call.Coordinator(ctx, s.calls, new(query))
 		if err != nil || len(placed.Candidates) == 0 {
@@ -33,9 +39,11 @@ func (s *Service) LikelyKeepers(ctx context.Context, target source.Target, size 
 
 // newPlacement returns the question of where this machine should have the second copy of a release made.
 func (s *Service) newPlacement(b wire.Binding, size int64) wire.PlaceCopy {
-	query := wire.PlaceCopy{Key: registry.Key(b), Beside: s.asKeeper(), Except: []wire.Addr{s.cfg.Self}}
+	query := wire.PlaceCopy{Key: registry.CopyKey(b), Beside: s.asKeeper(), Except: []wire.Addr{s.cfg.Self}}
 	query.Hints = wire.PlaceHints{Size: size, Slow: s.paces.slowMachines()}
-	if latest, found := s.latest(b.Name); found {
+	if b.Share > 0 {
+		query.Hints.Share, query.Hints.Name = b.Share, b.Name
+	} else if latest, found := s.latest(b.Name); found {
 		query.Hints.Previous = registry.Key(latest)
 	}
 	return query

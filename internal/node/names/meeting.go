@@ -52,6 +52,7 @@ type waitingPart struct {
 	sum    manifest.Hash
 	files  []*sharedFile
 	shards source.Shards
+	holder wire.Keeper
 	heard  time.Time
 	// number is drawn when it arrives, and echoed is the Company of its last call.
 	number, echoed uint64
@@ -124,7 +125,7 @@ func (ms *meetings) expire(now time.Time) (files int) {
 
 // add takes in a part that has passed check.
 func (m *meeting) add(call wire.PartCall, now time.Time) {
-	p := &waitingPart{sum: call.Sum, shards: call.Shards, heard: now, number: rand.Uint64()}
+	p := &waitingPart{sum: call.Sum, shards: call.Shards, holder: call.Holder, heard: now, number: rand.Uint64()}
 	for _, e := range call.Files {
 		f := m.files[e.Path]
 		if f == nil {
@@ -233,11 +234,33 @@ func (m *meeting) describe(call wire.PartCall, now time.Time) (reply wire.PartRe
 			return wire.PartReply{}, problem
 		}
 		reply.Whole = whole.Files
+		reply.Division, reply.Holders = m.divide(whole.Files, call.Part.Count)
 		for index := 1; index <= call.Part.Count; index++ {
 			reply.Marks = append(reply.Marks, registry.PartMark(m.parts[source.Part{Index: index, Count: call.Part.Count}].sum)...)
 		}
 	}
 	return reply, nil
+}
+
+// divide returns the division and the holders for a [wire.PartReply].
+func (m *meeting) divide(whole []source.Entry, count int) (_ wire.Division, holders []wire.Keeper) {
+	first := map[string]int{} // by path
+	holders = make([]wire.Keeper, min(count, wire.MaxShares))
+	for index := count; index >= 1; index-- {
+		part := source.Part{Index: index, Count: count}
+		for _, f := range m.parts[part].files {
+			first[f.Path], holders[registry.ShareOf(part)-1] = index, m.parts[part].holder
+		}
+	}
+	parts := make([]int, len(whole))
+	for i, e := range whole {
+		parts[i] = first[e.Path]
+	}
+	division, byParts := registry.Divide(whole, parts, count)
+	if !byParts {
+		holders = nil
+	}
+	return division, holders
 }
 
 // checkShards is [source.CheckShards] for a meeting that has all its parts.

@@ -28,6 +28,7 @@
 //	meeting.go      where the parts wait for each other
 //	tags.go         listing tags
 //	recruit.go      getting other nodes to keep a release, for a publish or a drain
+//	shares.go       doing that for each share of a large release in parts
 //	challenge.go    replacing a slow keeper in the middle of a publish
 //	likely.go       which machines would keep a release that is still being hashed
 //	drain.go        retiring a node
@@ -99,8 +100,8 @@ type Host interface {
 	Keepers(ctx context.Context) ([]wire.Keeper, error)
 	// SetCopies replaces that part of this node's status. It does not block.
 	SetCopies(wire.CopyStatus)
-	// FetchCopy is a [keep.Fetch] of a published release's files from other machines.
-	FetchCopy(ctx context.Context, files []source.Entry, progress func(status.File), sealed keep.Sealed) error
+	// FetchCopy is a [keep.Fetch] of some of a published release's listed files from other machines.
+	FetchCopy(ctx context.Context, listed, files []source.Entry, progress func(status.File), sealed keep.Sealed) error
 	// AwaitDrafts returns once what has come of a tag during its publish is stored under the files' real keys.
 	AwaitDrafts(ctx context.Context, name, tag string)
 	// Has reports whether the store has all of some files.
@@ -111,8 +112,8 @@ type Host interface {
 	Files(b wire.Binding) []source.Entry
 	// CatalogFiles is Files for a list that the catalog has as it is. It may be called before the node runs.
 	CatalogFiles(b wire.Binding) []source.Entry
-	// Promised says that the node has promised to keep the files of a tag that is bound.
-	Promised(ctx context.Context, files []source.Entry)
+	// Promised says that the node has promised to keep some of the listed files of a tag that is bound.
+	Promised(ctx context.Context, listed, files []source.Entry)
 	// KeptChanged says that the node has promised or given up a copy, or has begun or ceased to be drained.
 	KeptChanged()
 	// Traded returns those of some files that neighbours are downloading.

@@ -20,6 +20,7 @@ import (
 
 // A release can be published in parts, by one command for each. The commands meet at a coordinator (meeting.go). Once all are
 // there, the machine with the first part publishes the whole as any other, and its keepers fetch the files from wherever they are.
+// A large release is divided into shares that follow the parts, each with two keepers, so that no machine needs room for all of it.
 //
 // A part lasts only as long as its command, and no command succeeds before the whole is safe. So nothing is left of a run that
 // has crashed, which a later run's parts could be mixed with. And every machine holds its files until two keepers have them.
@@ -126,7 +127,7 @@ func (p *participant) advance(ctx context.Context) (Outcome, error) {
 	case err != nil:
 		return Outcome{}, err
 	case ours >= 0 && (had || !divided):
-		return p.confirm(ctx, later[ours], keepers)
+		return p.confirm(ctx, later[ours], whole, keepers)
 	case had && p.call.Company == 0, unrecorded && alone:
 		others := len(keepers) >= registry.Copies && !hasNode(keepers, p.asKeeper())
 		return p.PublishDraft(ctx, Draft{Target: p.target, ID: b.ID, Files: whole, inParts: true, onlyChecks: others}, p.waiting)
@@ -165,20 +166,50 @@ func (p *participant) wholeOf(ctx context.Context, b wire.Binding) ([]source.Ent
 	return whole, nil
 }
 
-// confirm ends as the publisher of a publish does, with the keepers that that has found.
-func (p *participant) confirm(ctx context.Context, publish wire.Binding, keepers []wire.Keeper) (Outcome, error) {
-	if len(keepers) < registry.Copies {
-		return Outcome{}, errcode.New(errcode.Unavailable, "%s is bound, and two machines have yet to say that they keep it", publish)
+// confirm ends as the publisher of a publish does, with the keepers that that has found. It asks only those of the shares that have
+// this part's files, since the tag was bound only after every share had two keepers.
+func (p *participant) confirm(ctx context.Context, publish wire.Binding, files []source.Entry, keepers []wire.Keeper) (Outcome, error) {
+	whole := &publication{Service: p.Service, binding: publish, waiting: p.say}
+	own := p.ownShares(publish, files)
+	for _, r := range p.newRecruiters(registry.Shares(publish), nil, p.say) {
+		having := slices.DeleteFunc(slices.Clone(keepers), func(node wire.Keeper) bool {
+			return !slices.Contains(node.Copies, wire.Copy{Key: registry.CopyKey(r.binding), State: wire.CopyWhole})
+		})
+		if len(having) < registry.Copies {
+			return Outcome{}, errcode.New(errcode.Unavailable, "%s is bound, and two machines have yet to say that they keep it", publish)
+		}
+		apart := slices.IndexFunc(having, func(other wire.Keeper) bool { return !registry.SameRack(other, having[0]) })
+		r.began = p.began
+		r.enlist(having[0], true)
+		r.enlist(having[max(apart, 1)], true)
+		if slices.Contains(own, r.binding.Share) {
+			whole.shares = append(whole.shares, r)
+		} else {
+			whole.unasked = withNodes(whole.unasked, r.chosen...)
+		}
 	}
-	whole := &publication{recruiter: p.newRecruiter(publish, nil, p.say)}
-	whole.began = p.began
-	apart := slices.IndexFunc(keepers, func(other wire.Keeper) bool { return !registry.SameRack(other, keepers[0]) })
-	whole.enlist(keepers[0], true)
-	whole.enlist(keepers[max(apart, 1)], true)
 	for site := range p.cfg.Remotes() {
 		whole.referred = whole.referred || site < p.cfg.Site
 	}
 	return whole.confirm(ctx)
+}
+
+// ownShares returns the shares of a publish that have any of this part's files, or else the first.
+func (p *participant) ownShares(publish wire.Binding, whole []source.Entry) (own []int) {
+	paths := map[string]bool{}
+	for _, e := range p.files {
+		paths[e.Path] = true
+	}
+	shares := registry.Shares(publish)
+	for _, share := range shares {
+		if slices.ContainsFunc(filesOfShare(share, whole), func(e source.Entry) bool { return paths[e.Path] }) {
+			own = append(own, share.Share)
+		}
+	}
+	if own == nil {
+		return []int{shares[0].Share}
+	}
+	return own
 }
 
 // meet publishes the whole if that is this part's task now. Otherwise it fails with the reason to wait.
@@ -194,7 +225,7 @@ func (p *participant) meet(ctx context.Context) (Outcome, error) {
 		return Outcome{}, errcode.New(errcode.Unavailable, "all parts of %s are there, and the machine with part 1 is publishing them", p.target)
 	}
 	p.said = ""
-	outcome, err := p.join(ctx, source.Listing{Files: reply.Whole}, reply.Marks)
+	outcome, err := p.join(ctx, reply)
 	if problem := errcode.From(err); err != nil && ctx.Err() == nil && !problem.Passing() {
 		p.call.Problem = problem
 	}
@@ -229,6 +260,8 @@ func (p *participant) attend(ctx context.Context, call *wire.PartCall, met func(
 	if err == nil && reply.NeedsFiles {
 		full := *call
 		full.Files, full.Shards, full.Waited = p.files, p.shards, max(time.Since(p.began), 1)
+		full.Holder = p.asKeeper()
+		full.Holder.Spot = p.cfg.Spot
 		reply, err = p.routePart(ctx, full)
 	}
 	if err == nil && reply.Company != 0 {
@@ -242,7 +275,8 @@ func (p *participant) attend(ctx context.Context, call *wire.PartCall, met func(
 }
 
 // join publishes the whole, for as long as its parts are waiting.
-func (p *participant) join(ctx context.Context, whole source.Listing, marks []byte) (Outcome, error) {
+func (p *participant) join(ctx context.Context, met wire.PartReply) (Outcome, error) {
+	whole := source.Listing{Files: met.Whole}
 	id, err := whole.ReleaseID()
 	if err != nil {
 		return Outcome{}, errcode.New(errcode.Invalid, "the parts of %s do not make one folder: %w", p.target, err)
@@ -265,7 +299,9 @@ func (p *participant) join(ctx context.Context, whole source.Listing, marks []by
 		}
 		cancel(errPartsChanged)
 	})
-	outcome, err := p.PublishDraft(ctx, Draft{Target: p.target, ID: id, Files: whole.Files, inParts: true, marks: marks}, p.waiting)
+	outcome, err := p.PublishDraft(ctx, Draft{
+		Target: p.target, ID: id, Files: whole.Files, inParts: true, marks: met.Marks, division: met.Division, holders: met.Holders,
+	}, p.waiting)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -218,10 +219,12 @@ func TestAPartNamesKeepersInTwoRacksThoughThereIsASpareCopy(t *testing.T) {
 		}
 		var keepers []wire.Keeper
 		for _, m := range site {
-			keepers = append(keepers, m.asKeeper())
+			keeper := m.asKeeper()
+			keeper.Copies = []wire.Copy{{Key: registry.Key(release), State: wire.CopyWhole}}
+			keepers = append(keepers, keeper)
 		}
 		p := &participant{Service: site[1].Service, began: time.Now(), waiting: ignore}
-		if outcome, err = p.confirm(t.Context(), outcome.Bindings[0], keepers); err != nil || !slices.Contains(outcome.Keepers, site[2].config.Self) {
+		if outcome, err = p.confirm(t.Context(), outcome.Bindings[0], files, keepers); err != nil || !slices.Contains(outcome.Keepers, site[2].config.Self) {
 			t.Errorf("the keepers are %v: %v", outcome.Keepers, err)
 		}
 	})

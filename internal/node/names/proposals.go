@@ -89,7 +89,7 @@ func (c *copies) saveProposals(key uint64) {
 		return
 	}
 	s, open := c.kept.State(key), maps.Clone(k.proposals)
-	record := proposalRecord{promise{k.binding, s.Files}, slices.Collect(maps.Keys(open))}
+	record := proposalRecord{promise{k.binding, s.Listed}, slices.Collect(maps.Keys(open))}
 	due := s.Whole && slices.ContainsFunc(record.Proposals, func(p proposalID) bool { return !open[p].saved })
 	outdated := len(open) == 0 && c.isPromised(key, k)
 	relied := k.relied
@@ -166,7 +166,7 @@ func (c *copies) lapse(ctx context.Context, leaving bool, waiting func(reason st
 		return err
 	}
 	for proposal, p := range stale {
-		c.endProposal(registry.Key(proposal), p)
+		c.endProposal(registry.CopyKey(proposal), p)
 	}
 	return nil
 }

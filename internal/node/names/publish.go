@@ -21,7 +21,7 @@ type Outcome struct {
 	Bindings []wire.Binding `json:"bindings"`
 	// Conflicts are those tags of a listed name that have several contents, and so cannot be pulled.
 	Conflicts []string `json:"conflicts,omitempty"`
-	// Keepers are the machines that have promised to keep a published release.
+	// Keepers are the machines that have promised to keep a published release: two, or two for each share.
 	Keepers []wire.Addr `json:"keepers,omitempty"`
 	// Unanswered are the sites that will hear of the change only when they are back.
 	Unanswered []string `json:"unanswered,omitempty"`
@@ -73,6 +73,9 @@ type Draft struct {
 	// marks are those of its parts, if it is in parts and they are known.
 	inParts bool
 	marks   []byte
+	// division and holders are as in [wire.PartReply].
+	division wire.Division
+	holders  []wire.Keeper
 	// onlyChecks is set if two other machines keep it already, so that this one need not.
 	onlyChecks bool
 }
@@ -90,8 +93,9 @@ func (s *Service) PublishDraft(ctx context.Context, draft Draft, waiting func(re
 			proposal.File = files[0].Path
 		}
 	}
-	p := &publication{recruiter: s.newRecruiter(s.identify(ctx, proposal), files, waiting), draft: draft}
-	p.mayBeBound, p.twoRacks, p.begun = plan.Of(ctx).Generation > 0, true, draft.Begun
+	proposal.Division = s.chooseDivision(proposal, draft.division)
+	p := s.newPublication(s.identify(ctx, proposal), draft, waiting)
+	p.mayBeBound = plan.Of(ctx).Generation > 0
 	err := p.bind(ctx)
 	if err == nil {
 		return p.confirm(ctx)
@@ -107,7 +111,7 @@ func (s *Service) PublishDraft(ctx context.Context, draft Draft, waiting func(re
 func (s *Service) identify(ctx context.Context, proposal wire.Binding) wire.Binding {
 	proposal.Tentative, proposal.Attempt = true, rand.Uint64()
 	if earlier := plan.Of(ctx); earlier.Generation > 0 {
-		proposal.Nonce, proposal.Generation = earlier.Nonce, earlier.Generation
+		proposal.Nonce, proposal.Generation, proposal.Division = earlier.Nonce, earlier.Generation, earlier.Division
 		return proposal
 	}
 	proposal.Nonce = rand.Uint32()
@@ -139,11 +143,18 @@ func (s *Service) saveElsewhere(ctx context.Context) error {
 
 // publication is one call of Publish. Its binding is a proposal until bind has succeeded.
 type publication struct {
-	*recruiter
-	draft Draft
+	*Service
+	binding wire.Binding
+	draft   Draft
+	waiting func(reason string)
+	shares  recruiters
+	// unasked are the keepers of the shares that are not among those, as the coordinator has named them.
+	unasked []wire.Keeper
+	// rejected is set from when the voters have refused an attempt, until the keepers have been asked again.
+	rejected bool
 	// mayBeBound is set once the voters may have been asked.
 	mayBeBound bool
-	// lasting is set if this node's own copy counts. Otherwise it is only the source of two others.
+	// lasting is set if this node's own copy of the whole counts. Otherwise each share needs two from its recruiter.
 	lasting bool
 	// freeing has the abandoned publishes whose end not every site has saved yet.
 	freeing []wire.Binding
@@ -151,9 +162,25 @@ type publication struct {
 	referred bool
 }
 
+func (s *Service) newPublication(proposal wire.Binding, draft Draft, waiting func(reason string)) *publication {
+	p := &publication{Service: s, binding: proposal, draft: draft, waiting: waiting}
+	p.shares = s.newRecruiters(registry.Shares(proposal), draft.Files, waiting)
+	asSuggested := proposal.Division == draft.division && len(s.liveShares(proposal)) == 0
+	for _, r := range p.shares {
+		r.twoRacks, r.begun = true, draft.Begun
+		if share := r.binding.Share; asSuggested && share > 0 && share <= len(draft.holders) {
+			if holder := draft.holders[share-1]; holder.Site == s.cfg.Site && !holder.Spot {
+				r.enlist(holder, true)
+			}
+		}
+	}
+	return p
+}
+
 // findRole sets lasting. A machine that is marked as spot counts as lasting only if the coordinator says that all are marked.
 func (p *publication) findRole(ctx context.Context) error {
-	if p.lasting = !p.cfg.Spot && !p.draft.onlyChecks; p.lasting || p.draft.onlyChecks {
+	othersKeep := p.draft.onlyChecks || p.binding.Division != ""
+	if p.lasting = !p.cfg.Spot && !othersKeep; p.lasting || othersKeep {
 		return nil
 	}
 	placed, err := p.place(ctx, wire.PlaceCopy{Beside: p.asKeeper()}, p.waiting)
@@ -165,7 +192,7 @@ func (p *publication) keepers() (addrs []wire.Addr) {
 	if p.lasting {
 		addrs = append(addrs, p.cfg.Self)
 	}
-	for _, node := range p.chosen {
+	for _, node := range withNodes(p.shares.chosen(), p.unasked...) {
 		addrs = append(addrs, node.Addr)
 	}
 	return addrs
@@ -190,8 +217,8 @@ func (p *publication) secure(ctx context.Context) error {
 	if p.lasting {
 		others--
 	}
-	p.reconsider(others)
-	return p.recruit(ctx, others, func() (bool, error) {
+	p.rejected = false
+	return p.shares.recruit(ctx, p.binding, others, func() (bool, error) {
 		if err := p.check(); err != nil {
 			return false, err
 		}
@@ -199,8 +226,8 @@ func (p *publication) secure(ctx context.Context) error {
 		if !p.lasting {
 			return final, nil
 		}
-		request := p.request()
-		request.Files = p.files
+		request := p.shares[0].request()
+		request.Files = p.draft.Files
 		own, err := p.copies.keep(*request)
 		return final && own == wire.CopyWhole, err
 	})
@@ -212,11 +239,13 @@ func (p *publication) release() {
 	if p.read(func(t *registry.Table) { own, _ = t.Publish(registry.IDOf(p.binding)) }); own.Tentative {
 		p.learn(registry.Unpublished(own)) // It has lost its tag.
 	}
-	request := p.request()
-	request.Withdrawn = true
-	_, _ = p.serveKeep(p.ctx, nil, request)
-	for _, node := range p.asked {
-		p.spawn(func() { _, _ = ask(p.ctx, p.Service, peerOf(node), request, memberTimeout) })
+	for _, r := range p.shares {
+		request := r.request()
+		request.Withdrawn = true
+		_, _ = p.serveKeep(p.ctx, nil, request)
+		for _, node := range r.asked {
+			p.spawn(func() { _, _ = ask(p.ctx, p.Service, peerOf(node), request, memberTimeout) })
+		}
 	}
 }
 
@@ -259,7 +288,9 @@ func (p *publication) bind(ctx context.Context) error {
 	if err := p.secure(ctx); err != nil {
 		return err
 	}
-	if err := plan.Settle(ctx, func(own *plan.Plan) { own.Nonce, own.Generation = p.binding.Nonce, p.binding.Generation }); err != nil {
+	if err := plan.Settle(ctx, func(own *plan.Plan) {
+		own.Nonce, own.Generation, own.Division = p.binding.Nonce, p.binding.Generation, p.binding.Division
+	}); err != nil {
 		return err
 	}
 	p.mayBeBound = true
@@ -273,7 +304,7 @@ func (p *publication) bind(ctx context.Context) error {
 
 // askVoters has the proposal decided once. After a wait it first makes sure of the keepers again.
 func (p *publication) askVoters(ctx context.Context) error {
-	if time.Since(p.round) > beatPause {
+	if p.rejected || time.Since(p.shares.round()) > beatPause {
 		if err := p.secure(ctx); err != nil {
 			return err
 		}
@@ -286,7 +317,7 @@ func (p *publication) askVoters(ctx context.Context) error {
 		p.mayBeBound = !errcode.Is(err, errcode.Invalid) // The tag has other content.
 		return err
 	case bound.Sequence == 0:
-		p.binding.Attempt, p.round = rand.Uint64(), time.Time{}
+		p.binding.Attempt, p.rejected = rand.Uint64(), true
 		return errcode.New(errcode.Unavailable, "a keeper of %s had stopped waiting for the voters, and is asked again", p.binding)
 	case !bound.Live(): // An earlier request was bound, and an unpublish has ended it.
 		return errcode.New(errcode.RevisionNotFound, "%s has been unpublished meanwhile", p.binding)

@@ -13,7 +13,7 @@ var (
 	proposalFolder = keep.Folder{Path: "names/proposed", Provisional: true}
 )
 
-// promise is the record that this node keeps a published release.
+// promise is the record that this node keeps a published release, or a share of one. Files are those of the whole release.
 type promise struct {
 	Binding wire.Binding   `json:"binding"`
 	Files   []source.Entry `json:"files"`
@@ -21,10 +21,12 @@ type promise struct {
 
 // Contents implements keep.Record.
 func (p promise) Contents() *keep.Contents {
-	b := p.Binding
-	r := inventory.NewRelease(source.Listing{Repo: b.Name, Commit: b.Commit(), Files: p.Files}, []string{b.Tag}, b.ID)
+	b, files := p.Binding, filesOfShare(p.Binding, p.Files)
+	r := inventory.NewRelease(source.Listing{Repo: b.Name, Commit: b.Commit(), Files: files}, []string{b.Tag}, b.ID)
 	r.Published = true
-	return keep.NewContents(r, p.Files)
+	contents := keep.NewContents(r, files)
+	contents.Listed = p.Files
+	return contents
 }
 
 // proposalID names one attempt to bind a tag, for which a node keeps the files.

@@ -28,7 +28,11 @@ var (
 type recruiter struct {
 	*Service
 	binding wire.Binding
-	files   []source.Entry
+	// files are those of the whole release, or nil. Size is that of those which are to be kept.
+	files []source.Entry
+	size  int64
+	// mayKeep is set if this machine can be chosen as any other.
+	mayKeep bool
 	waiting func(reason string)
 	began   time.Time
 	// round is when the last round of requests began.
@@ -51,6 +55,8 @@ type recruiter struct {
 	// trial is nil unless a chosen node has a challenger. Challenged are those that have had their turn for one.
 	trial      *trial
 	challenged map[wire.Addr]bool
+	// trials has an element while this recruiter, or another of the same publish, has a trial.
+	trials chan struct{}
 	// begun, if set, returns the machines that are taking the files already.
 	begun func() []wire.Addr
 	// crowded is when a node first lacked room while it held some for another publish.
@@ -68,9 +74,10 @@ type failure struct {
 
 func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting func(reason string)) *recruiter {
 	return &recruiter{
-		Service: s, binding: b, files: files, waiting: waiting, began: time.Now(),
+		Service: s, binding: b, files: files, size: sizeOf(filesOfShare(b, files)), waiting: waiting, began: time.Now(),
 		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{}, asked: map[wire.Addr]wire.Keeper{}, askedAgain: map[wire.Addr]bool{},
 		steps: map[wire.Addr]string{}, gauges: map[wire.Addr]gauge{}, challenged: map[wire.Addr]bool{},
+		trials: make(chan struct{}, 1),
 	}
 }
 
@@ -121,7 +128,7 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 }
 
 func (r *recruiter) describeStep(addr wire.Addr) string {
-	if percent := 100 * r.gauges[addr].last.held / max(sizeOf(r.files), 1); percent > 0 {
+	if percent := 100 * r.gauges[addr].last.held / max(r.size, 1); percent > 0 {
 		return fmt.Sprintf("%s, which has %d%%", r.steps[addr], percent)
 	}
 	return r.steps[addr]
@@ -193,7 +200,10 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 
 // placement returns the question of whom to ask next, for a copy beside this machine's.
 func (r *recruiter) placement() wire.PlaceCopy {
-	query := r.newPlacement(r.binding, sizeOf(r.files))
+	query := r.newPlacement(r.binding, r.size)
+	if r.mayKeep {
+		query.Except = nil
+	}
 	if query.Except = slices.AppendSeq(query.Except, maps.Keys(r.asked)); r.begun != nil {
 		query.Hints.Begun = r.begun()
 	}
@@ -216,7 +226,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		}
 		// Those that have never been asked come first, and the rest take turns.
 		candidates := slices.DeleteFunc(placed.Candidates, func(node wire.Keeper) bool {
-			return node.Addr == r.cfg.Self || hasNode(r.chosen, node)
+			return node.Addr == r.cfg.Self && !r.mayKeep || hasNode(r.chosen, node)
 		})
 		where := "other machine"
 		offersRack := func(node wire.Keeper) bool { return inOtherRack(node, query.Beside) && !r.failed[node.Addr].retires() }

@@ -42,7 +42,7 @@ func (l *lack) keepOrder(index *registry.CopyIndex, b wire.Binding, node wire.Ke
 	l.orders++
 	l.asked[node.Addr], l.ordered = l.orders, time.Now()
 	delete(l.yielded, node.Addr)
-	index.Note(registry.Key(b), node, wire.CopyFilling)
+	index.Note(registry.CopyKey(b), node, wire.CopyFilling)
 	return order{to: node, keep: &wire.KeepCopy{Binding: b}}
 }
 
@@ -56,7 +56,10 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 			if b.Live() && b.Tentative {
 				unconfirmed[b.Name] = true
 			} else if b.Live() {
-				live[key], homes[key] = b, t.Homes(key)
+				sites := t.Homes(key)
+				for _, share := range t.LiveShares(key) {
+					live[registry.CopyKey(share)], homes[registry.CopyKey(share)] = share, sites
+				}
 			}
 		}
 	})
@@ -64,7 +67,7 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 		c.confirmPending(name)
 	}
 	var orders []order
-	lost := 0
+	short, lost := map[uint64]bool{}, map[uint64]bool{} // by the keys of whole bindings
 	var notice wire.NameNotice
 	lacking := map[uint64]*lack{}
 	fresh := map[uint64]time.Time{}
@@ -84,15 +87,15 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 			}
 			continue
 		}
-		short := cmp.Or(c.lacking[key], newLack())
-		lacking[key] = short
+		l := cmp.Or(c.lacking[key], newLack())
+		lacking[key] = l
 		if time.Now().After(until) {
-			if whole == 0 {
-				lost++
+			if short[registry.Key(b)] = true; whole == 0 {
+				lost[registry.Key(b)] = true
 			}
 			notice.Warnings = append(notice.Warnings, shortage(b, whole, len(index.Having(key, wire.CopyCached)) > 0))
 		}
-		if time.Now().Before(until) || time.Since(short.since) < c.cfg.Grace {
+		if time.Now().Before(until) || time.Since(l.since) < c.cfg.Grace {
 			continue
 		}
 		if whole == 0 {
@@ -101,21 +104,21 @@ func (c *coordinator) repair(index *registry.CopyIndex) {
 		if len(orders) >= maxOrders {
 			continue
 		}
-		if node, ok := index.Recruit(key, c.cfg.Site, short.asked); ok {
-			if short.asked[node.Addr] == 0 { // If it refuses at once, the next need not wait for a tick.
+		if node, ok := index.Recruit(key, c.cfg.Site, l.asked); ok {
+			if l.asked[node.Addr] == 0 { // If it refuses at once, the next need not wait for a tick.
 				signal(c.wake)
 			}
 			c.cfg.Log.Info("restoring a copy of a published release", "name", b, "on", node.Addr)
-			orders = append(orders, short.keepOrder(index, b, node))
-		} else if node, ok := index.Obstacle(key, c.cfg.Site, short.asked, short.yielded); ok {
-			short.yielded[node.Addr]++
+			orders = append(orders, l.keepOrder(index, b, node))
+		} else if node, ok := index.Obstacle(key, c.cfg.Site, l.asked, l.yielded); ok {
+			l.yielded[node.Addr]++
 			orders = append(orders, order{to: node, trim: &wire.TrimCopy{Key: key, Stalled: true}})
 		}
 	}
 	c.lacking, c.fresh = lacking, fresh
 	c.mu.Lock()
 	if c.own == c {
-		c.short, c.lost = len(notice.Warnings), lost
+		c.short, c.lost = len(short), len(lost)
 	}
 	c.mu.Unlock()
 	c.post(notice.Wanted, append(abridge(notice.Warnings), c.diskWarnings()...))
@@ -140,7 +143,7 @@ func (c *coordinator) spread(index *registry.CopyIndex, b wire.Binding, l *lack,
 	if len(orders) >= maxOrders || time.Since(l.since) < c.cfg.Grace || time.Since(l.ordered) < refusalTime {
 		return orders
 	}
-	if node, ok := index.Better(registry.Key(b), c.cfg.Site, l.asked); ok {
+	if node, ok := index.Better(registry.CopyKey(b), c.cfg.Site, l.asked); ok {
 		return append(orders, l.keepOrder(index, b, node))
 	}
 	return orders
@@ -169,6 +172,7 @@ func shortage(b wire.Binding, whole int, cached bool) string {
 // abridge sorts warnings, and counts all but the first few.
 func abridge(warnings []string) []string {
 	slices.Sort(warnings)
+	warnings = slices.Compact(warnings) // The shares of a release have the same words.
 	if more := len(warnings) - maxWarnings; more > 0 {
 		return append(warnings[:maxWarnings], fmt.Sprintf("%d more published releases are short of copies", more))
 	}

@@ -64,7 +64,7 @@ func (s *Service) filesOf(ctx context.Context, b wire.Binding, waiting func(reas
 			return found.reply.Files, nil
 		}
 		// A firewall may keep the coordinator from the keepers, and not this node.
-		placed, _ := call.Coordinator(ctx, s.calls, &wire.PlaceCopy{Key: registry.Key(b), Beside: s.asKeeper()})
+		placed, _ := call.Coordinator(ctx, s.calls, &wire.PlaceCopy{Key: registry.CopyKey(registry.Shares(b)[0]), Beside: s.asKeeper()})
 		if found.askAll(ctx, peersOf(placed.Keepers)) {
 			return found.reply.Files, nil
 		}
@@ -200,7 +200,12 @@ func (c *coordinator) keepersOf(sum manifest.Hash) (nodes []call.Peer) {
 	}
 	index := registry.NewCopyIndex(c.keepers())
 	for _, b := range bindings {
-		nodes = append(nodes, peersOf(index.Having(registry.Key(b), wire.CopyWhole, wire.CopyFilling, wire.CopyCached))...)
+		for _, share := range registry.Shares(b) { // Each keeper of a share has the whole list.
+			if share.Share > 0 && len(nodes) >= maxSample {
+				break
+			}
+			nodes = append(nodes, peersOf(index.Having(registry.CopyKey(share), wire.CopyWhole, wire.CopyFilling, wire.CopyCached))...)
+		}
 	}
 	return nodes
 }

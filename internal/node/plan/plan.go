@@ -9,13 +9,15 @@ import (
 	"context"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // Plan is what a command has set out to change. It is zero as long as nothing can have taken effect.
 type Plan struct {
-	// Nonce and Generation are those of the command's own publish.
-	Nonce      uint32 `json:"nonce,omitzero"`
-	Generation uint64 `json:"generation,omitzero"`
+	// Nonce, Generation and Division are those of the command's own publish.
+	Nonce      uint32        `json:"nonce,omitzero"`
+	Generation uint64        `json:"generation,omitzero"`
+	Division   wire.Division `json:"division,omitempty"`
 	// Met is set once a part has met all others. Earlier are the publishes that its tag had by then, none of which is its own.
 	Met     bool                 `json:"met,omitzero"`
 	Earlier []registry.PublishID `json:"earlier,omitempty"`

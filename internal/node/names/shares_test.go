@@ -1,0 +1,141 @@
+package names
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// largeShards returns a file of a gigabyte for each of some ranks.
+func largeShards(count int) (files []source.Entry) {
+	for i := range count {
+		file := shard(fmt.Sprint("rank-", i), byte(1+i))
+		file.Key.Size = 1 << 30
+		files = append(files, file)
+	}
+	return files
+}
+
+// publishLarge has each of some machines publish one of the files.
+func (f *fleet) publishLarge(ranks []*machine, files []source.Entry) {
+	f.t.Helper()
+	var parts []*rank
+	for i, m := range ranks {
+		parts = append(parts, f.startPart(m, i+1, len(ranks), files[i]))
+	}
+	for _, part := range parts {
+		part.wantWhole(files...)
+	}
+}
+
+func keeping(machines []*machine, file source.Entry) []*machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.Service == nil || !m.Keeps(file.Key) })
+}
+
+func (f *fleet) wantCopies(machines []*machine, files []source.Entry, copies int) {
+	f.t.Helper()
+	for _, file := range files {
+		if keepers := keeping(machines, file); len(keepers) != copies {
+			f.t.Fatalf("%s is kept on %v", file.Path, addrsOf(keepers))
+		}
+	}
+}
+
+func TestEachPartOfALargeReleaseHasItsOwnTwoKeepersUntilItIsUnpublished(t *testing.T) {
+	t.Parallel()
+	onSite(t, 6, func(f *fleet, site []*machine) {
+		files := largeShards(4)
+		f.publishLarge(site[2:], files)
+		f.wantCopies(site, files, 2)
+		for i, m := range site {
+			kept := slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool { return !m.Keeps(e.Key) })
+			if len(kept) > 3 || i >= 2 && !slices.Contains(kept, files[i-2]) {
+				f.t.Errorf("machine %d keeps %v", i, kept)
+			}
+		}
+		f.startPart(site[0], 2, 4, files[1]).wantWhole(files...) // It is only checked.
+		f.kill(site...)
+		f.boot(site...)
+		time.Sleep(time.Minute)
+		f.wantCopies(site, files, 2)
+		if _, err := site[0].Unpublish(f.t.Context(), source.Target{Repo: target.Repo, Revision: "v2"}, func(string) {}); err != nil {
+			f.t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		f.wantCopies(site, files, 0)
+	})
+}
+
+func TestALostShareIsReplacedAndADrainedOneHandedOver(t *testing.T) {
+	t.Parallel()
+	onSite(t, 7, func(f *fleet, site []*machine) {
+		files := largeShards(4)
+		f.publishLarge(site[3:], files)
+		f.wipe(site[6])
+		f.agree(site, site[:6]...)
+		time.Sleep(time.Minute)
+		f.wantCopies(site, files, 2)
+		if _, err := site[5].Drain(f.t.Context(), false, func(string) {}); err != nil {
+			f.t.Fatal(err)
+		}
+		f.wantCopies(site[:5], files, 2)
+	})
+}
+
+func TestTwoMachinesKeepEachOthersShares(t *testing.T) {
+	t.Parallel()
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		files := largeShards(2)
+		f.publishLarge(site, files)
+		f.wantCopies(site, files, 2)
+	})
+}
+
+func TestATagWaitsForItsSlowestShareWhoseSiblingsStayKept(t *testing.T) {
+	t.Parallel()
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		files, slow := largeShards(2), 3*proposalLife
+		for _, m := range site {
+			set(m, &m.secure, func(ctx context.Context, some []source.Entry, moved func()) error {
+				for began := time.Now(); some[0] == files[1] && time.Since(began) < slow && pause(ctx, time.Second, nil); {
+					moved()
+				}
+				return ctx.Err()
+			})
+		}
+		first, second := f.startPart(site[0], 1, 2, files[0]), f.startPart(site[1], 2, 2, files[1])
+		if time.Sleep(slow - 10*time.Second); len(site[0].tagged("v2")) > 0 {
+			f.t.Fatal("the tag is bound without its second share")
+		}
+		f.wantCopies(site, files[:1], 2)
+		first.wantWhole(files...)
+		second.wantWhole(files...)
+		f.wantCopies(site, files, 2)
+	})
+}
+
+func TestTheSharesOfAPublisherThatDiesAreLetGo(t *testing.T) {
+	t.Parallel()
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		files := largeShards(2)
+		for _, m := range site {
+			set(m, &m.secure, func(ctx context.Context, some []source.Entry, _ func()) error {
+				if some[0] == files[1] {
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			})
+		}
+		f.startPart(site[4], 1, 2, files[0])
+		f.startPart(site[1], 2, 2, files[1])
+		f.wantCopies(site, files[:1], 2)
+		f.wipe(site[4])
+		f.agree(site, site[:4]...)
+		time.Sleep(3 * proposalLife)
+		f.wantCopies(site, files, 0)
+	})
+}
