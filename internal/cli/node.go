@@ -45,7 +45,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 		Data: s.Data, Site: s.Site, Rack: s.RackAt(addresses.Listen.Addr()), Labels: s.Labels, Hub: s.Hub, HubName: s.HubName, Origins: origins,
 		Listen: addresses.Listen, Join: addresses.Join, Contacts: addresses.Contacts,
 		Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
-		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), NoLending: s.NoLending,
+		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), Memory: int64(s.Memory), NoLending: s.NoLending,
 		Namespaces: s.Namespaces, Publishers: publishers,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
 		GiveUpAfter: time.Duration(s.GiveUpAfter), Spot: s.Spot, AccessGrace: &s.AccessGrace,
@@ -91,6 +91,7 @@ var (
 	_ local.Returner   = controlled{}
 	_ local.Resumer    = controlled{}
 	_ local.Dispatcher = controlled{}
+	_ local.Bundler    = controlled{}
 	_ local.Holder     = controlled{}
 	_ local.Recorder   = controlled{}
 	_ local.Orderer    = controlled{}
@@ -98,6 +99,7 @@ var (
 	_ local.Namer      = controlled{}
 	_ local.FleetAsker = controlled{}
 	_ local.HubUser    = controlled{}
+	_ local.Streamer   = controlled{}
 	_ local.Linker     = controlled{}
 )
 
@@ -110,12 +112,22 @@ func (n controlled) ServeEndpoint(ctx context.Context, conn net.Conn) error {
 func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 	update func(status.File), sealed func(local.Sealed, string) error,
 ) error {
+	return n.FetchBundled(ctx, target, l, want, token, update, sealed, nil)
+}
+
+func (n controlled) FetchBundled(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
+	update func(status.File), sealed func(local.Sealed, string) error, bundled func([]int, []storage.Record, [][]byte) error,
+) error {
+	var take func(node.Bundle) error
+	if bundled != nil {
+		take = func(b node.Bundle) error { return bundled(b.Indexes, b.Records, b.Contents) }
+	}
 	if slices.ContainsFunc(want, func(e source.Entry) bool { return n.Holds().Has(e.Key) }) {
 		n.Holds().List() // That removes the hold of a job that has just ended, whose links would make this pull copy.
 	}
-	return n.Deliver(ctx, target, l, want, token, update, func(e source.Entry, r storage.Record, path string) error {
+	return n.DeliverBundled(ctx, target, l, want, token, update, func(e source.Entry, r storage.Record, path string) error {
 		return sealed(local.Sealed{Entry: e, ID: r.ID, Root: r.Root, Version: r.Version}, path)
-	})
+	}, take)
 }
 
 func (n controlled) Add(ctx context.Context, files []local.Addition, folder bool, by inventory.Caller) (manifest.Hash, error) {

@@ -146,7 +146,7 @@ func TestAPublishThatFailsLeavesItsWatchersOnlyClosedCache(t *testing.T) {
 	p.wantNoDoor(t, must(storage.Describe(t.Context(), bytes.NewReader(p.data), draftSize)).ID())
 	eventually(t, "gc has removed the watcher's file", func() bool {
 		must(p.watcher.Manage(t.Context(), inventory.Request{Action: inventory.Collect}, inventory.Caller{Operator: true}))
-		return len(must(filepath.Glob(filepath.Join(p.watcher.cfg.Data, "content", "*")))) == 0
+		return len(must(filepath.Glob(filepath.Join(p.watcher.cfg.Data, "store", "content", "*")))) == 0
 	})
 }
 

@@ -36,12 +36,16 @@ const (
 	GitBlob256
 	// Xet keys hold the hash by which the hub's Xet storage names the content.
 	Xet
+	// Pack keys hold a hash of the keys of some small files; see package pack. No listing has one.
+	Pack
 	// Draft keys are random. One names a file only while its publisher is still hashing it, and no listing has one.
 	Draft
 )
 
 // kindNames are the kinds as a key's text spells them.
-var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked", GitBlob256: "git256", Xet: "xet", Draft: "draft"}
+var kindNames = [...]string{
+	SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked", GitBlob256: "git256", Xet: "xet", Pack: "pack", Draft: "draft",
+}
 
 const gitDigestLength = 20
 

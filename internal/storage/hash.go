@@ -156,6 +156,8 @@ func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum mani
 		return checkChecksum(ctx, key, data)
 	case source.Draft:
 		return ErrDigest
+	case source.Pack:
+		return checkPack(ctx, key, data)
 	case source.URL:
 	}
 	if err == nil && found != key {

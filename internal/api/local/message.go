@@ -22,6 +22,7 @@
 //	    then want         → progress and sealed, until every file is sealed
 //	    or want and hold  → progress and placed, until every file is placed
 //	        then keep     → held
+//	    or want and stream, then the memory, then any steps → ready, done and checked
 //	volumes               → volumes
 //	resolve order         → waiting…, listing
 //	order                 → jobStatus…
@@ -30,6 +31,7 @@
 //	fleet                 → machine…, fleet
 //
 // A file that was sent without its descriptor is asked for when it is needed, with borrow, which lent answers.
+// A bundle takes the place of sealed or placed for many small files.
 // A caller that watches its files is asked, once they are stored, which of them are untouched.
 // A caller that copies to another disk answers each sealed with a receipt.
 // A caller that has sent a plan is told a new one before anything changes, and answers that with keep.
@@ -75,6 +77,7 @@ type request struct {
 	Folder       string             `json:"folder,omitempty"`   // comes with Want: where the caller says that its copies will share blocks
 	Hold         *hold.Terms        `json:"hold,omitempty"`     // comes with Want
 	Receipts     bool               `json:"receipts,omitempty"` // comes with Want: the caller will answer each Sealed.Ticket
+	Bundles      bool               `json:"bundles,omitempty"`  // comes with Want: the caller takes bundles
 	Receipt      int64              `json:"receipt,omitempty"`
 	Keep         bool               `json:"keep,omitempty"`
 	Volumes      *volumesRequest    `json:"volumes,omitempty"`
@@ -99,6 +102,7 @@ type request struct {
 	Stuck        bool               `json:"stuck,omitempty"`
 	ListOrders   bool               `json:"list_orders,omitempty"`
 	Fleet        *fleet.Request     `json:"fleet,omitempty"`
+	Stream       *StreamRequest     `json:"stream,omitempty"` // The first comes with Want, and a message with a descriptor follows it.
 }
 
 type resolveRequest struct {
@@ -129,6 +133,7 @@ type reply struct {
 	Resolved     *Resolved         `json:"resolved,omitempty"`
 	Progress     *status.File      `json:"progress,omitempty"`
 	Sealed       *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
+	Bundle       *bundleReply      `json:"bundle,omitempty"` // may be followed by its files' bytes
 	Placed       *Sealed           `json:"placed,omitempty"`
 	Held         *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
 	Volumes      *volumesReply     `json:"volumes,omitempty"`
@@ -141,6 +146,7 @@ type reply struct {
 	JobStatus    *jobStatus        `json:"turnout,omitempty"`
 	Orders       *orders.Report    `json:"orders,omitempty"`
 	News         *orders.News      `json:"news,omitempty"`
+	Stream       *StreamReply      `json:"stream,omitempty"`
 	Machine      *fleet.Machine    `json:"machine,omitempty"`
 	Fleet        *fleet.Report     `json:"fleet,omitempty"` // without its machines
 }

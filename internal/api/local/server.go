@@ -86,7 +86,9 @@ type exchange struct {
 	event      event
 	// isPart is set, for the reader, if the call publishes a part of a release.
 	isPart bool
-	loans  loans
+	// isStream is set, for the reader, once a stream has begun.
+	isStream bool
+	loans    loans
 
 	// held is what the call has taken from the account. It belongs to the reader while that runs.
 	held struct{ bytes, files, additions int64 }
@@ -164,12 +166,19 @@ func (x *exchange) read(ctx context.Context) {
 
 // readOne reads a message. Descriptors are taken only for an addition whose turn has come.
 func (x *exchange) readOne(ctx context.Context) (r received, err error) {
+	if x.isStream { // Its requests are many, and each is over once the next is read.
+		x.account.requestBytes.Release(x.held.bytes)
+		x.held.bytes = 0
+		return r, x.receiveRest(x.conn, nil, &r.request)
+	}
 	if x.held.additions == 0 {
 		if err = x.receiveRest(x.conn, nil, &r.request); err == nil && (r.Add != nil || r.Publish != nil) {
 			if err = x.account.additions.Acquire(ctx, 1); err == nil {
 				x.held.additions++
 			}
 			x.isPart = r.Publish != nil && r.Publish.Part.Count > 0
+		} else if err == nil && r.Stream != nil {
+			r.file, err = x.receiveMemory(ctx)
 		}
 		return r, err
 	}
