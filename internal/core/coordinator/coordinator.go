@@ -101,8 +101,9 @@ type Coordinator struct {
 	// slowBelow is the last coordinator's threshold for a slow uplink, or zero.
 	slowBelow int64
 
-	now    time.Time // of the input being handled
-	urgent bool      // something has happened that should not wait for a tick
+	now     time.Time // of the input being handled
+	planned time.Time // of the last round of planning
+	urgent  bool      // something has happened that should not wait for a tick
 }
 
 // New starts a coordinator. Inherited is this node's copy of the last coordinator's budget, and may be empty.
@@ -282,7 +283,7 @@ func (c *Coordinator) Flush(now time.Time) {
 	c.now = now
 	c.applyRosterChanges()
 	if c.urgent {
-		c.urgent = false
+		c.urgent, c.planned = false, now
 		c.plan(now)
 	}
 	c.tracker.SendRequests(c.send)

@@ -9,6 +9,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
+// repliesGather is how long after a round of planning the replies of other sites wait for each other. A round looks at all sites.
+const repliesGather = 25 * time.Millisecond
+
 // ReceiveRemote takes a message from a ForRemote link, whichever site opened it.
 func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Message) {
 	c.now = now
@@ -21,7 +24,7 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 		c.sites.PolledBy(link)
 		c.table.Lend(now, link.Site(), m.Borrows)
 		c.urgent = c.urgent || len(m.Borrows) > 0
-		link.Send(c.siteStatus(m))
+		link.Send(c.siteStatus(link.Site(), m))
 	case *wire.Refusal:
 		c.lookups.RefusedRemotely(c.now, *m)
 	case *wire.Recall:
@@ -45,7 +48,7 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 				polled.Stray(now)
 			}
 			c.lookups.SiteUsesHub(now, polled.Name, link.Peer(), m.Hub)
-			c.urgent = c.urgent || len(m.Files) > 0
+			c.urgent = c.urgent || len(m.Files) > 0 && (!c.sites.Answering() || now.Sub(c.planned) > repliesGather)
 		}
 	}
 }
@@ -61,7 +64,7 @@ func (c *Coordinator) ClosedRemote(link wire.Link, cause wire.Cause) {
 }
 
 // siteStatus answers another site's poll.
-func (c *Coordinator) siteStatus(poll *wire.Poll) *wire.SiteStatus {
+func (c *Coordinator) siteStatus(site string, poll *wire.Poll) *wire.SiteStatus {
 	failed := map[wire.Addr]bool{}
 	for _, addr := range poll.Shunned {
 		failed[addr] = true
@@ -88,7 +91,7 @@ func (c *Coordinator) siteStatus(poll *wire.Poll) *wire.SiteStatus {
 		}
 		c.prover.ask(c.now, f)
 		lending = lending && len(f.Tally().Sealed) == 0 // A site that has the file fetches nothing.
-		suppliers := federation.Suppliers(f)
+		suppliers := federation.Suppliers(f, c.sites.Place(site))
 		suppliers = append(suppliers, federation.Substitutes(c.tracker, f, suppliers, failed)...)
 		b.Files = append(b.Files, wire.Availability{
 			Key: key, Suppliers: suppliers, Fetching: wire.Pack(c.table.Fetching(f)),

@@ -20,6 +20,9 @@ import (
 const (
 	busyPoll = 100 * time.Millisecond
 	idlePoll = time.Second
+	// pollSpacing is the least that each other site adds to the time between two polls of one. A coordinator then sends and answers
+	// at most 100 a second, however many sites there are.
+	pollSpacing = 10 * time.Millisecond
 	// staleAfter is how long a poll may go unanswered before the site counts as unreachable.
 	staleAfter = 1500 * time.Millisecond
 	// redialAfter is how long it may go unanswered before another node of the site is tried.
@@ -155,11 +158,16 @@ func (s *Site) Send(m wire.Message) bool {
 // Poll asks about the given files at each site whose next poll is due.
 func (sites Sites) Poll(now time.Time, keys []source.Key) {
 	for _, s := range sites {
-		s.poll(now, keys)
+		s.poll(now, keys, time.Duration(len(sites))*pollSpacing)
 	}
 }
 
-func (s *Site) poll(now time.Time, keys []source.Key) {
+// Answering reports whether some site that answers has yet to answer its last poll.
+func (sites Sites) Answering() bool {
+	return slices.ContainsFunc(sites, func(s *Site) bool { return s.pending && s.reachable })
+}
+
+func (s *Site) poll(now time.Time, keys []source.Key, leastPause time.Duration) {
 	waited := now.Sub(s.asked)
 	if s.pending {
 		if waited > staleAfter {
@@ -171,11 +179,11 @@ func (s *Site) poll(now time.Time, keys []source.Key) {
 		s.link.Close()
 		s.link = nil
 	}
-	pause := idlePoll
+	pause := max(idlePoll, leastPause)
 	if s.link == nil {
 		pause = retryPause
 	} else if len(keys) > 0 {
-		pause = busyPoll
+		pause = max(busyPoll, leastPause)
 	}
 	if waited < pause {
 		return

@@ -55,7 +55,7 @@ func TestAFewPresentSuppliersCoverTheSite(t *testing.T) {
 		c.SetPresent(m, first > 0)
 		c.Update(m, wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(wiretest.Run(key, first, first+10))})
 	}
-	suppliers, covered := federation.Suppliers(c.File(key)), wiretest.Run(key, 0, 0)
+	suppliers, covered := federation.Suppliers(c.File(key), 0), wiretest.Run(key, 0, 0)
 	for _, s := range suppliers {
 		covered.InPlaceUnion(s.Held.Unpack(40))
 	}

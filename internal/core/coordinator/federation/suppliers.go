@@ -14,9 +14,14 @@ const (
 	maxSuppliers   = 12
 )
 
-// Suppliers picks the members that other sites should take a file from. The
-// choice is stable, so that connections across the distance stay warm.
-func Suppliers(f *availability.File) []wire.Supplier {
+// Place returns a site's number among the others, or zero if it is not one of them.
+func (sites Sites) Place(name string) int {
+	return max(0, slices.IndexFunc(sites, func(s *Site) bool { return s.Name == name }))
+}
+
+// Suppliers picks the members that the site at some [Sites.Place] should take a file from. Each site starts further along the
+// holders, so that their ports share the load. The choice is stable, so that connections across the distance stay warm.
+func Suppliers(f *availability.File, place int) []wire.Supplier {
 	var suppliers []wire.Supplier
 	uncovered := f.Tally().Once.Clone()
 	consider := func(h *availability.Holding) {
@@ -29,15 +34,21 @@ func Suppliers(f *availability.File) []wire.Supplier {
 			})
 		}
 	}
-	for _, h := range f.Tally().Sealed {
+	for _, h := range rotated(f.Tally().Sealed, place*spareSuppliers) {
 		consider(h)
 	}
-	for _, h := range f.Holdings {
+	for _, h := range rotated(f.Holdings, place*spareSuppliers) {
 		if h.Usable() && h.State == wire.Partial {
 			consider(h)
 		}
 	}
 	return suppliers
+}
+
+// rotated returns a list that begins so many places further on, and wraps round.
+func rotated(holdings []*availability.Holding, places int) []*availability.Holding {
+	at := places % max(len(holdings), 1)
+	return slices.Concat(holdings[at:], holdings[:at])
 }
 
 // Substitutes returns some more suppliers for a site that the given ones have failed, if the rest do not cover the file.

@@ -33,6 +33,8 @@ type lease struct {
 	redated bool
 	// races is set for an import of pieces that the origin is bringing too.
 	races bool
+	// forFleet is set if other sites count on it: they pool their origin links, and none had begun on its pieces.
+	forFleet bool
 	// guided is set for an audit whose member has another site's piece hashes.
 	guided bool
 	// lapsed is set once its fetcher has gone silent, and may or may not have the pieces.

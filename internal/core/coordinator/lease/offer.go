@@ -61,7 +61,9 @@ func (p *plan) offer(n *need, pieces *bitset.BitSet) *offer {
 	}))
 	if n.pool != nil && pieces.Any() {
 		pieces, o.urgency = n.pool.narrow(pieces)
-		if o.urgency != ownShare {
+		if o.urgency == comingRemotely && p.fetchesForFleet() {
+			pieces = n.None()
+		} else if o.urgency != ownShare {
 			from = p.cfg.Rand.UintN(pieces.Len()) // Other sites are after the same pieces.
 		}
 	}

@@ -73,7 +73,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 		if route == p.origin.Route {
 			p.origin.turns.granted(o.release, o.lease.Bytes())
 		}
-		p.grant(o.need, o.lease, to)
+		p.grant(o.need, o.lease, to).forFleet = o.pool != nil && o.urgency <= othersShare
 		p.originGrants++
 		load, laggards = p.originLoad(route)
 		q.testing = p.testing(q.release)

@@ -8,13 +8,15 @@ import (
 	"github.com/bits-and-blooms/bitset"
 )
 
-// stripes is how many parts a file is cut into, to be shared among the sites that pool their origin links.
-const stripes = 128
+// A file is cut into at least minStripes parts, to be shared among the sites that pool their origin links. Shares differ by a stripe
+// or two, so there are stripesPerSite for each site if that is more.
+const minStripes, stripesPerSite = 128, 40
 
 // pool is how the sites that want a file divide the work of fetching it from the origin. Each site works out the shares
 // by itself, and never waits for the others to agree. Where they disagree, a piece is either fetched by two sites, or
 // fetched later by a site that has finished its own share.
 type pool struct {
+	sites          int            // in the fleet, whether or not they take part
 	partners       []partner      // in order of name
 	share          *bitset.BitSet // this site's
 	held, fetching *bitset.BitSet // by other sites
@@ -29,7 +31,7 @@ type partner struct {
 
 // divide gives each site that takes part a share in proportion to its origin link.
 func (p *plan) divide(n *need) *pool {
-	pl := &pool{held: n.None(), fetching: n.None(), pooled: n.None()}
+	pl := &pool{sites: 1 + len(p.cfg.Sites), held: n.None(), fetching: n.None(), pooled: n.None()}
 	pl.partners = []partner{{p.cfg.Site, float64(p.Throughput())}}
 	for _, site := range p.cfg.Sites {
 		if p.shuns(site, n) {
@@ -72,7 +74,7 @@ func (pl *pool) shareOf(n *need, site string) *bitset.BitSet {
 	// sites advance through the file together, and a change of rates moves few stripes.
 	share := n.None()
 	pieces := n.Layout.Pieces()
-	width := max(1, pieces/stripes)
+	width := max(1, pieces/max(minStripes, stripesPerSite*pl.sites))
 	for first := 0; first < pieces; first += width {
 		_, at := math.Modf(float64(first/width+int(n.Key.Digest[0])) * math.Phi)
 		if at*total >= low && at*total < high {
@@ -96,4 +98,10 @@ func (pl *pool) narrow(pieces *bitset.BitSet) (*bitset.BitSet, urgency) {
 		return held, heldRemotely
 	}
 	return pieces, comingRemotely
+}
+
+// fetchesForFleet reports whether the origin link is bringing pieces, in good time, that all sites wait for. A race for pieces that
+// another site is bringing would take its share of the link from those. Near the end of a release every site would do so.
+func (p *plan) fetchesForFleet() bool {
+	return p.leases.running(func(l *lease) bool { return l.forFleet && p.lateness(l) <= 0 }) > 0
 }

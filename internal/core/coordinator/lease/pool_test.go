@@ -34,7 +34,7 @@ func (p pair) pass(d time.Duration) {
 			for _, key := range other.Tracker.Keys() {
 				f := other.Tracker.File(key)
 				fetching, pooling := other.Fetching(f), other.Pooling(other.now, f)
-				status.Files = append(status.Files, wire.Availability{Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(fetching), Pooling: pooling})
+				status.Files = append(status.Files, wire.Availability{Key: key, Suppliers: federation.Suppliers(f, 0), Fetching: wire.Pack(fetching), Pooling: pooling})
 			}
 			s.Sites[0].Read(status)
 			s.pass(tick)

@@ -37,7 +37,7 @@ func (p *plan) preferred(n *need, from *federation.Availability, pieces *bitset.
 
 // divideAmongTakers gives equal shares of a file to the sites that are waiting for it.
 func (p *plan) divideAmongTakers(n *need) *pool {
-	pl := &pool{partners: []partner{{name: p.cfg.Site}}, held: n.None(), fetching: n.None()}
+	pl := &pool{sites: 1 + len(p.cfg.Sites), partners: []partner{{name: p.cfg.Site}}, held: n.None(), fetching: n.None()}
 	for _, site := range p.cfg.Sites {
 		if theirs := site.Availability(n.Key); theirs != nil && theirs.Waiting {
 			pl.partners = append(pl.partners, partner{name: site.Name})

@@ -45,7 +45,7 @@ func (f fleet) pass(d time.Duration, names ...string) {
 				other := f[remote.Name]
 				file := other.Tracker.File(key)
 				remote.Read(&wire.SiteStatus{Files: []wire.Availability{{
-					Key: key, Suppliers: federation.Suppliers(file), Imports: wire.Pack(other.Imports(file)),
+					Key: key, Suppliers: federation.Suppliers(file, 0), Imports: wire.Pack(other.Imports(file)),
 					Waiting: !file.Tally().Once.All(),
 				}}})
 			}
