@@ -28,7 +28,7 @@ func TestJobsThatStartTogetherShareEachCopyAndItsCheck(t *testing.T) {
 		files = append(files, source.Entry{Path: fmt.Sprintf("a/%d/%d", i/2, i), Key: entry.Key, Root: root})
 	}
 	var copies atomic.Int64
-	s := Open(t.TempDir(), nil, func(context.Context, int64) error {
+	s := Open(t.TempDir(), emptyStore(), func(context.Context, int64) error {
 		copies.Add(1)
 		return nil
 	}, slog.New(slog.DiscardHandler))
