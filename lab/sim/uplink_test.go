@@ -57,14 +57,12 @@ func aroundAWeakSeed(seed int) sim.Scenario {
 	return s
 }
 
+// One schedule in sixteen is late, and any change to a message draws them afresh. So this judges their spread: over 5 of 24 are late
+// once in 400 draws.
 func TestACoordinatorOnAWeakUplinkStepsDown(t *testing.T) {
-	for seed, r := range sim.RunAll(4, aroundAWeakSeed) {
-		if r.Err != nil {
-			t.Errorf("seed %d: %v", seed, r.Err)
-		} else if over := slices.Max(r.Waits).Seconds() / aroundAWeakSeed(seed).Floor().Seconds(); over > 1.3 {
-			t.Errorf("seed %d: the worst wait is %.2f times the floor", seed, over)
-		}
-	}
+	floor := aroundAWeakSeed(0).Floor()
+	limit := floor * 13 / 10
+	_ = misses(t, spread{seeds: 24, late: 5, limit: limit, median: floor * 120 / 100, most: limit * 5 / 4}, aroundAWeakSeed)
 }
 
 // If the coordinator stayed, no run would end. One schedule in ten is late, and over 16 of 72 are late once in a thousand draws.

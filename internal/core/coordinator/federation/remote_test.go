@@ -63,3 +63,21 @@ func TestAFewPresentSuppliersCoverTheSite(t *testing.T) {
 		t.Errorf("%d suppliers cover %v", len(suppliers), covered)
 	}
 }
+
+func TestEachSiteIsGivenOtherSuppliers(t *testing.T) {
+	const holders, sites = 30, 20
+	c := availability.New()
+	for n := range holders {
+		m := c.Member(wiretest.Addr(n))
+		c.SetPresent(m, true)
+		c.Update(m, wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(wiretest.Run(key, 0, 10))})
+	}
+	named := map[wire.Addr]int{}
+	for place := range sites {
+		for _, s := range federation.Suppliers(c.File(key), place) {
+			if named[s.Addr]++; named[s.Addr] > 2 {
+				t.Fatalf("%s supplies %d sites", s.Addr, named[s.Addr])
+			}
+		}
+	}
+}

@@ -142,7 +142,13 @@ func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func
 }
 
 // chooseFetcher is choose for a lease on the origin.
-func (p *plan) chooseFetcher(n *need, eligible func(*availability.Holding) bool) *availability.Member {
+//
+// The coordinator has every listing first, and would get all of the first leases, which have the files without slack. One fault would
+// then hit both. So if others have been given a listing too, they have companyWait to ask for the file.
+func (p *plan) chooseFetcher(n *need, able func(*availability.Holding) bool) *availability.Member {
+	const fewest = 3 // members, of which the others can go on without the coordinator
+	company := max(p.now.Sub(p.ListingShared), p.now.Sub(n.watch.began)) < companyWait && p.cfg.Tracker.Size() >= fewest
+	eligible := func(h *availability.Holding) bool { return able(h) && !(company && p.coordinates(h.Member)) }
 	if n.Key.Tiny() {
 		return p.chooseBy(p.tinyLoads, n, n.fetchers, eligible)
 	}

@@ -88,11 +88,16 @@ func (b *Broker) reusable(now time.Time, q *query, member wire.Addr) bool {
 func (b *Broker) tell(now time.Time, q *query, member wire.Addr) {
 	answer := *q.answer
 	answer.NoRoute = answer.Remembered && !b.seenToFail(now, q, member)
-	q.told[member] = true
+	if q.told[member] = true; len(q.told) > 1 {
+		b.shared = now
+	}
 	delete(q.owed, member)
 	b.send(q, member, answer)
 	delete(q.askings, member)
 }
+
+// Shared returns when an answer last went to a second member, which may be about to want the same files as the first.
+func (b *Broker) Shared() time.Time { return b.shared }
 
 // send gives a member its final answer.
 func (b *Broker) send(q *query, member wire.Addr, answer wire.Answer) {

@@ -89,6 +89,9 @@ type Broker struct {
 	announced      map[announcement]bool
 	announcedSince time.Time
 
+	// shared is when an answer last went to a member that was not the first to get it.
+	shared time.Time
+
 	regrouping bool
 	turn       int // of the members that ask for others
 	ticked     time.Time
