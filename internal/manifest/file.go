@@ -51,5 +51,5 @@ func (f File) At(path string) ReleaseFile {
 // FileID returns the identifier of a file, which needs none of its piece
 // hashes. The root of an empty file is ignored.
 func FileID(size int64, digest, root Hash) Hash {
-	return sha256.Sum256(appendFileInfo(nil, size, digest, root))
+	return sha256.Sum256(appendFileInfo(make([]byte, 0, 320), size, digest, root))
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -129,11 +130,13 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 	asked, saveChosen := time.Now(), func() { p.permit.SaveChosen(ctx, entries) }
 	rest := entries
 	if len(fit) == 0 && len(entries) >= pack.MinFiles { // A pack would not pass through a store that is short of room.
-		saveChosen()
-		saveChosen = func() {}
-		if rest, err = p.takeInBulk(ctx, entries); err != nil {
+		var saving sync.WaitGroup
+		saving.Go(saveChosen)
+		rest, err = p.takeInBulk(ctx, entries)
+		if saving.Wait(); err != nil {
 			return err
 		}
+		saveChosen = func() {}
 	}
 	p.queue = newFileQueue(rest, fit, p.isStored)
 	if err := p.gather(ctx, rest); err != nil {

@@ -38,6 +38,9 @@ func (f Filter) Match(path string) bool {
 
 // Choose returns the files whose paths match, in their order.
 func (f Filter) Choose(files []Entry) (chosen []Entry) {
+	if len(files) > 0 && f.Folder == "" && len(f.Include)+len(f.Exclude)+len(f.Paths) == 0 {
+		return slices.Clone(files)
+	}
 	for _, e := range files {
 		if f.Match(e.Path) {
 			chosen = append(chosen, e)

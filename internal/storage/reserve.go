@@ -104,6 +104,9 @@ func (s *Store) Reserve(need Need) (*Reservation, error) {
 	if err := s.check(s.costOf(need, unwritten), free); err != nil {
 		return nil, err
 	}
+	if len(s.claims) == 0 {
+		s.claims = make(map[source.Key]fileClaim, len(unwritten))
+	}
 	r := &Reservation{store: s, imports: need.Imports, room: s.costOf(need, nil), files: make([]source.Key, 0, len(unwritten))}
 	s.reserved = s.reserved.Plus(r.room)
 	for key, bytes := range unwritten {

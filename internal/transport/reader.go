@@ -15,7 +15,7 @@ import (
 const (
 	// bulkBudget is the memory that all links together may spend on large messages,
 	// from their headers until they have been acted on. Small ones never wait for it.
-	bulkBudget = 8 * wire.MaxMessage
+	bulkBudget = wire.MaxMessage + 64<<20
 	// A large message must bring bulkStep bytes in each bulkGrace.
 	bulkGrace = 10 * time.Second
 	bulkStep  = 256 << 10

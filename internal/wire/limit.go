@@ -6,8 +6,8 @@ import "github.com/kettle-swarm/kettle/internal/errcode"
 const (
 	// SmallMessage bounds the messages that hold at most one file's bits, or a text.
 	SmallMessage = 64 << 10
-	// MaxMessage bounds every frame. It holds a listing of 100,000 files.
-	MaxMessage = 32 << 20
+	// MaxMessage bounds every frame. It holds a listing of [source.MaxFiles].
+	MaxMessage = 256 << 20
 
 	// maxPieces is the number of pieces in the largest file.
 	maxPieces = 1 << 18

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -75,6 +76,9 @@ func TestAnAdditionTravelsInPacksAndOutlivesAKill(t *testing.T) {
 	nodes, original := c.Serve(3), newRelease(c)
 	id := at(nodes[1]).Run(0, "kettle", "add", original).Stdout
 	pull(nodes[2], id, original)
+	if log, _ := os.ReadFile(nodes[2].Log); !regexp.MustCompile(`"delivered a release".* files=603 id=` + id).Match(log) {
+		t.Error("the log lacks the delivery")
+	}
 	wantPacked(c, nodes[1], 8)
 	wantPacked(c, nodes[2], 4)
 	at(nodes[2]).Run(0, "kettle", "pin", id)

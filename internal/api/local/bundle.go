@@ -53,14 +53,20 @@ func newBundleReply(indexes []int, records []storage.Record) *bundleReply {
 	return b
 }
 
+func (b *bundleReply) hashes(file int) (id, root manifest.Hash) {
+	both := b.Hashes[file*hashesLength:]
+	return manifest.Hash(both), manifest.Hash(both[len(id):])
+}
+
 // sendBundle sends a bundle's message, and then its bytes.
-func (c *conn) sendBundle(b *bundleReply, contents [][]byte) error {
+func (x *exchange) sendBundle(b *bundleReply, contents [][]byte) error {
 	all, release := storage.PackBuffer(0)
 	defer release()
 	for _, content := range contents {
 		all = append(all, content...)
 	}
-	return c.sendWith(reply{Bundle: b}, all)
+	x.noteReply(reply{Bundle: b})
+	return x.sendWith(reply{Bundle: b}, all)
 }
 
 // receiveBundle reads what follows a bundle's message. Want has the indexes into the listing that were asked for.
@@ -74,8 +80,8 @@ func (p *Pull) receiveBundle(r *bundleReply, want []int) (b Bundle, _ error) {
 		if index < 0 || index >= len(want) {
 			return b, errUnexpected
 		}
-		hashes := r.Hashes[i*hashesLength:]
-		b.Files[i] = Sealed{Entry: p.Listing.Files[want[index]], ID: manifest.Hash(hashes), Root: manifest.Hash(hashes[hashesLength/2:])}
+		b.Files[i].Entry = p.Listing.Files[want[index]]
+		b.Files[i].ID, b.Files[i].Root = r.hashes(i)
 		size += b.Files[i].Entry.Key.Size
 	}
 	if r.Placed {

@@ -118,11 +118,13 @@ func (c Client) Resolve(ctx context.Context, target source.Target, token string,
 // would mean another download, the node gives the same listing again.
 func (c Client) Resume(ctx context.Context, target source.Target, token string, begun source.Key, waiting func(reason string),
 ) (*Pull, error) {
-	call, err := c.start(ctx, request{Resolve: &resolveRequest{target, token, begun}})
+	call, err := c.start(ctx, request{Resolve: &resolveRequest{target, token, begun, true}})
 	for err == nil {
 		var r reply
 		if r, _, err = call.next(); r.Resolved != nil {
-			return &Pull{Resolved: *r.Resolved, call: call, data: c.Data}, nil
+			if err = call.receiveFiles(r); err == nil {
+				return &Pull{Resolved: *r.Resolved, call: call, data: c.Data}, nil
+			}
 		} else if r.Waiting != "" {
 			waiting(r.Waiting)
 		}

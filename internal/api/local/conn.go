@@ -19,8 +19,8 @@ import (
 
 // Bounds on one message. A listing is by far the largest.
 const (
-	maxRequest = 2 << 20
-	maxReply   = 256 << 20
+	maxRequest = 16 << 20 // It may name each file of a listing twice, by its index.
+	maxReply   = 1 << 30
 )
 
 // conn carries messages: a four-byte length, then that much JSON. A message's

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -164,7 +163,7 @@ func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Ent
 	}
 	// The draft is closed before the reply, so that a job which ends at once leaves nothing held.
 	var held Hold
-	copies := slices.DeleteFunc(slices.Clone(want), func(e source.Entry) bool { return isHeldByLink(e) && !draft.WillCopy(e.Key) || draft.Has(e) })
+	copies := without(want, func(e source.Entry) bool { return isHeldByLink(e) && !draft.WillCopy(e.Key) || draft.Has(e) })
 	if err = makeRoom(copies); err == nil {
 		held, err = x.fill(ctx, draft, want, fetch)
 	}

@@ -66,7 +66,7 @@ func (x *exchange) noteRequest(r request) {
 	case e.command == "":
 		e.command, e.release = describeChange(r)
 	case e.listing.Files != nil && e.chosen == nil:
-		e.chosen, e.wanted, e.roots = slices.Concat(r.Want, r.Have), len(r.Want), map[string]manifest.Hash{}
+		e.chosen, e.wanted, e.roots = slices.Concat(r.Want, r.Have), len(r.Want), make(map[string]manifest.Hash, min(len(r.Want), len(e.listing.Files)))
 	}
 }
 
@@ -130,6 +130,13 @@ func (x *exchange) noteReply(r reply) {
 		e.listing = r.Resolved.Listing
 	case file != nil:
 		if e.roots[file.Entry.Path], e.last = file.Root, file.ID; r.Sealed != nil && len(e.roots) == e.wanted {
+			x.logDelivery()
+		}
+	case r.Bundle != nil:
+		for i, index := range r.Bundle.Files { // The wanted files come first in chosen.
+			_, e.roots[e.listing.Files[e.chosen[index]].Path] = r.Bundle.hashes(i)
+		}
+		if !r.Bundle.Placed && len(e.roots) == e.wanted {
 			x.logDelivery()
 		}
 	case r.Held != nil:

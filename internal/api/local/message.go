@@ -110,6 +110,8 @@ type resolveRequest struct {
 	Token  string        `json:"token,omitempty"`
 	// Begun is as in [Client.Resume].
 	Begun source.Key `json:"begun,omitzero"`
+	// FilesApart is set if the caller understands FilesLength.
+	FilesApart bool `json:"files_apart,omitempty"`
 }
 
 type addRequest struct {
@@ -131,6 +133,7 @@ type reply struct {
 	Report       *inventory.Report `json:"report,omitempty"`
 	Waiting      string            `json:"waiting,omitempty"`
 	Resolved     *Resolved         `json:"resolved,omitempty"`
+	FilesLength  int               `json:"files_length,omitempty"` // comes with Resolved, if so many bytes follow that have its files
 	Progress     *status.File      `json:"progress,omitempty"`
 	Sealed       *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
 	Bundle       *bundleReply      `json:"bundle,omitempty"` // may be followed by its files' bytes

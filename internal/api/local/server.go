@@ -240,7 +240,7 @@ func (x *exchange) answer(ctx context.Context) error {
 	case x.embedded && r.Origins != x.origins && (r.Resolve != nil || r.Expand != nil || r.Add != nil || r.Hub):
 		return x.send(reply{OtherOrigins: true}, nil)
 	case r.Resolve != nil:
-		return x.pull(ctx, r.Resolve.Target, r.Resolve.Token, r.Resolve.Begun)
+		return x.pull(ctx, *r.Resolve)
 	case r.Add != nil:
 		return x.add(ctx, *r.Add)
 	case r.Publish != nil, r.Unpublish != "", r.Retire != nil, r.Tags != "", r.Drain != nil, r.Expand != nil:

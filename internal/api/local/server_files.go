@@ -18,7 +18,7 @@ import (
 )
 
 // MaxAdditions bounds the files of one addition, as those of a hub's repository are bounded.
-const MaxAdditions = 100_000
+const MaxAdditions = source.MaxFiles
 
 // Recorder is a Node that keeps notes on what its callers have pulled.
 type Recorder interface {
@@ -55,7 +55,8 @@ func (x *exchange) resolve(ctx context.Context, target source.Target, token stri
 	})
 }
 
-func (x *exchange) pull(ctx context.Context, target source.Target, token string, begun source.Key) error {
+func (x *exchange) pull(ctx context.Context, asked resolveRequest) error {
+	target, token, begun := asked.Target, asked.Token, asked.Begun
 	// Parsing again leaves only the targets that a command line can express.
 	confined := target.Confined || !x.fromOperator() // An operator may be asking for someone else.
 	digest, glance := source.StatedDigest(target.URL), target.Glance
@@ -75,7 +76,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		return err
 	}
 	defer release()
-	x.tellListing(ctx, &Resolved{x.withRoots(listing), remembered})
+	x.tellListing(ctx, &Resolved{x.withRoots(listing), remembered}, asked.FilesApart)
 	r, err := x.next(ctx)
 	defer closeIfAny(r.file)
 	if err != nil {
@@ -89,7 +90,11 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	fetch := x.fetcher(ctx, target, listing, want, token, r.Bundles)
 	recorder, records := x.node.(Recorder)
 	placed, err := chosen(r.Copies, listing)
-	if err := errors.Join(err, checkChoice(slices.Concat(want, have))); err != nil {
+	all := want
+	if len(have) > 0 {
+		all = slices.Concat(have, want)
+	}
+	if err := errors.Join(err, checkChoice(all)); err != nil {
 		return err
 	}
 	if r.Stream != nil {
@@ -106,7 +111,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	}
 	noteRelease := func() {
 		if records && len(have) > 0 {
-			recorder.NoteRelease(ctx, target, listing, slices.Concat(have, want), token)
+			recorder.NoteRelease(ctx, target, listing, all, token)
 		}
 	}
 	if len(want) == 0 {
@@ -114,7 +119,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		return nil
 	}
 	if uid, err := x.user(); err == nil && records && r.Folder != "" && len(r.Folder) <= unix.PathMax {
-		recorder.NoteDelivery(uid, r.Folder, slices.Concat(have, want))
+		recorder.NoteDelivery(uid, r.Folder, all)
 	}
 	var links *handoff
 	if !r.NoLinks {
@@ -161,9 +166,18 @@ func (x *exchange) sendAll(ctx context.Context, fetch fetcher, files int, withRe
 // unlinked returns those of some files that will not be links.
 func (x *exchange) unlinked(files []source.Entry, links *handoff) []source.Entry {
 	recorder, records := x.node.(Recorder)
-	return slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool {
+	return without(files, func(e source.Entry) bool {
 		return records && links != nil && IsWeights(e) && (!recorder.WillCopy(e.Key) || links.carrier(e.Key) != "")
 	})
+}
+
+// without returns those of some files that do not match. The result may be the list itself, which can be long.
+func without(files []source.Entry, matches func(source.Entry) bool) []source.Entry {
+	first := slices.IndexFunc(files, matches)
+	if first < 0 {
+		return files
+	}
+	return slices.Concat(files[:first], slices.DeleteFunc(slices.Clone(files[first+1:]), matches))
 }
 
 // withRoots adds to a listing the roots of the stored files whose keys do not fix their content. A copy that the caller has
@@ -184,10 +198,10 @@ func (x *exchange) withRoots(l source.Listing) source.Listing {
 }
 
 // tellListing sends a listing, once the user's other callers have read enough of theirs.
-func (x *exchange) tellListing(ctx context.Context, r *Resolved) {
+func (x *exchange) tellListing(ctx context.Context, r *Resolved, filesApart bool) {
 	if release, err := x.account.reserve(ctx, r.Listing.ReplyBytes()); err == nil {
 		defer release()
-		x.tell(reply{Resolved: r})
+		x.sendListing(r, filesApart)
 	}
 }
 

@@ -50,7 +50,7 @@ type pending struct {
 }
 
 func (m *meter) start(plan pull.Plan) {
-	*m = meter{plan: plan, content: map[source.Key]status.File{}, placed: map[string]bool{}}
+	*m = meter{plan: plan, content: map[source.Key]status.File{}, placed: make(map[string]bool, len(plan.Files))}
 }
 
 func (m *meter) update(f status.File) {
@@ -63,7 +63,7 @@ func (m *meter) update(f status.File) {
 }
 
 func (m *meter) frame(now time.Time) frame {
-	f := frame{Received: m.received, Rate: m.rate(now), Waiting: m.waiting, Placed: len(m.placed), Pending: []pending{}}
+	f := frame{Received: m.received, Rate: m.rate(now), Waiting: m.waiting, Placed: len(m.placed), Pending: make([]pending, 0, max(len(m.plan.Files)-len(m.placed), 0))}
 	for _, e := range m.plan.Files {
 		f.Size += e.Key.Size
 		if m.placed[e.Path] {

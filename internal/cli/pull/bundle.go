@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +29,7 @@ func singlyAtOnce() int { return max(placingLimit()/maxBundles, 1) }
 
 // bundled is a file of a bundle.
 type bundled struct {
-	local.Sealed
+	*local.Sealed
 	content []byte
 	// dir and name are where its bytes go, under the destination's contentDir.
 	dir, name string
@@ -38,8 +38,9 @@ type bundled struct {
 // placeBundle delivers each of a bundle's files.
 func (p *Pull) placeBundle(ctx context.Context, b local.Bundle, private bool) error {
 	files := make([]bundled, len(b.Files))
-	for i, s := range b.Files {
-		if err := p.checkSealed(s); err != nil {
+	for i := range b.Files {
+		s := &b.Files[i]
+		if err := p.request.checkDigest(*s); err != nil { // Its entry is the plan's own.
 			return err
 		}
 		rel := p.destination.contentPath(s.Entry)
@@ -54,7 +55,7 @@ func (p *Pull) placeBundle(ctx context.Context, b local.Bundle, private bool) er
 		batch := files[:batchLength(files, p.drafter.Batch())]
 		var left []bundled
 		err := p.inFolders(batch, map[string]parent{}, func(dirs map[string]parent) (err error) {
-			left, err = p.placeNew(ctx, batch, dirs, private)
+			left, err = p.placeNew(ctx, batch, dirs)
 			return err
 		})
 		if err != nil && ctx.Err() == nil {
@@ -95,15 +96,14 @@ func (p *Pull) inFolders(files []bundled, open map[string]parent, do func(map[st
 }
 
 // placeNew delivers those of a batch that need no more than a new file, and returns the others.
-func (p *Pull) placeNew(ctx context.Context, batch []bundled, dirs map[string]parent, private bool) (left []bundled, _ error) {
-	var fresh []bundled
-	var drafts []storage.Draft
+func (p *Pull) placeNew(ctx context.Context, batch []bundled, dirs map[string]parent) (left []bundled, _ error) {
+	fresh, drafts := make([]bundled, 0, len(batch)), make([]storage.Draft, 0, len(batch))
 	for _, file := range batch {
 		dir, mode := dirs[file.dir], ordinaryMode
-		if !dir.local || device(dir.info) != device(dirs[batch[0].dir].info) || dir.exists(file.name) {
+		if !dir.local || device(dir.info) != device(dirs[batch[0].dir].info) || vfs.Exists(dir.file, file.name) {
 			left = append(left, file)
 			continue
-		} else if p.source(file.Entry, private).Private {
+		} else if file.Entry.OwnerOnly {
 			mode = privateMode
 		}
 		fresh, drafts = append(fresh, file), append(drafts, storage.Draft{Dir: dir.file, Mode: mode, Content: file.content})
@@ -142,8 +142,9 @@ func (p *Pull) placeNew(ctx context.Context, batch []bundled, dirs map[string]pa
 	if err := p.destination.finishNew(entries); err != nil {
 		return nil, err
 	}
+	prefix := strings.TrimSuffix(p.destination.dir(), "/") + "/"
 	for _, file := range named {
-		p.record(file.Sealed, File{file.Entry.Path, filepath.Join(p.destination.dir(), file.Entry.Path), file.Entry.Key.Size, file.ID, Copy})
+		p.record(file.Sealed, File{file.Entry.Path, prefix + file.Entry.Path, file.Entry.Key.Size, file.ID, Copy})
 	}
 	return left, nil
 }
@@ -159,7 +160,7 @@ func (p *Pull) placeSingly(ctx context.Context, files []bundled, private bool) e
 				return vfs.Problem(err)
 			}
 			defer func() { _ = content.Close() }()
-			return p.place(ctx, file.Sealed, content, private)
+			return p.place(ctx, *file.Sealed, content, private)
 		})
 	}
 	return placing.Wait()

@@ -8,12 +8,16 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/pack"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -25,6 +29,8 @@ const (
 	// a filesystem that caches names.
 	confirmTries = 4
 	confirmPause = 400 * time.Millisecond
+	// maxRun is how many files in a row one goroutine looks at.
+	maxRun = 256
 )
 
 var errNotAsPlaced = errors.New("it has other content now")
@@ -33,22 +39,24 @@ var errNotAsPlaced = errors.New("it has other content now")
 type confirmation struct {
 	*Pull
 	// seen describes each file of the plan as it was when it was last found right.
-	seen      []fs.FileInfo
+	seen      []vfs.Version
 	untouched untouchedFunc
 	found     *openFolders
 }
 
 // confirm checks every file, and makes all that leads to it durable. The result can check them again.
 func (p *Pull) confirm(ctx context.Context) (*confirmation, error) {
-	c := &confirmation{p, make([]fs.FileInfo, len(p.plan.Files)), p.custody.end(), newOpenFolders(finding)}
+	c := &confirmation{p, make([]vfs.Version, len(p.plan.Files)), p.custody.end(), newOpenFolders(finding)}
 	if err := c.look(ctx); err != nil {
 		return nil, err
 	}
 	// A folder or a file that was there already may be as new as a killed pull has left it.
 	var dirs []string
+	var last [2]string
 	for _, e := range p.plan.Files {
-		dirs = append(dirs, filepath.Dir(filepath.Join(p.destination.dir(), e.Path)),
-			filepath.Dir(filepath.Join(p.destination.contentDir(), p.destination.contentPath(e))))
+		if next := [2]string{dirOf(e.Path), dirOf(p.destination.contentPath(e))}; next != last {
+			last, dirs = next, append(dirs, filepath.Join(p.destination.dir(), next[0]), filepath.Join(p.destination.contentDir(), next[1]))
+		}
 	}
 	if err := vfs.SyncPaths(dirs); err != nil {
 		return nil, vfs.Problem(err)
@@ -63,11 +71,14 @@ func (c *confirmation) look(ctx context.Context) error {
 	failed, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var taken atomic.Int64
+	run := int64(min(max(len(c.seen)/(4*maxPlacing), 1), maxRun))
 	for range min(maxPlacing, len(c.seen)) {
 		lookers.Go(func() {
-			for i := taken.Add(1) - 1; i < int64(len(c.seen)); i = taken.Add(1) - 1 {
-				if err := c.lookFor(failed, c.plan.Files[i], &c.seen[i]); err != nil {
-					fail(c.explain(c.plan.Files[i], err))
+			for first := taken.Add(run) - run; first < int64(len(c.seen)) && failed.Err() == nil; first = taken.Add(run) - run {
+				for _, i := range c.glanceAt(int(first), min(int(first+run), len(c.seen))) {
+					if err := c.lookFor(failed, c.plan.Files[i], &c.seen[i]); err != nil {
+						fail(c.explain(c.plan.Files[i], err))
+					}
 				}
 			}
 		})
@@ -90,7 +101,7 @@ func (c *confirmation) explain(e source.Entry, err error) error {
 		"or choose another folder", e.Path, c.destination.dir(), err)
 }
 
-func (c *confirmation) lookFor(ctx context.Context, e source.Entry, seen *fs.FileInfo) error {
+func (c *confirmation) lookFor(ctx context.Context, e source.Entry, seen *vfs.Version) error {
 	d := c.destination
 	for try := 1; ctx.Err() == nil; try++ {
 		err := c.found.use(d.contentDir(), path.Dir(d.contentPath(e)), func(dir parent) error { return c.lookAt(ctx, dir, e, seen) })
@@ -105,7 +116,7 @@ func (c *confirmation) lookFor(ctx context.Context, e source.Entry, seen *fs.Fil
 	return ctx.Err()
 }
 
-func (c *confirmation) lookAt(ctx context.Context, dir parent, e source.Entry, seen *fs.FileInfo) error {
+func (c *confirmation) lookAt(ctx context.Context, dir parent, e source.Entry, seen *vfs.Version) error {
 	d := c.destination
 	name := path.Base(d.contentPath(e))
 	file, info, err := dir.openRegular(name)
@@ -119,14 +130,14 @@ func (c *confirmation) lookAt(ctx context.Context, dir parent, e source.Entry, s
 	} else if !os.SameFile(named, info) {
 		return fs.ErrInvalid
 	}
-	if *seen != nil && sameVersion(*seen, info) {
+	if *seen == vfs.VersionOf(info) {
 		return nil
 	}
 	if err := dir.spelling.check(name); err != nil {
 		return err
 	}
 	if c.untouched(e.Path, file, info) {
-		*seen = info
+		*seen = vfs.VersionOf(info)
 		return nil
 	}
 	src := c.source(e, c.private)
@@ -138,6 +149,57 @@ func (c *confirmation) lookAt(ctx context.Context, dir parent, e source.Entry, s
 			return errNotAsPlaced
 		}
 	}
-	*seen = info
+	*seen = vfs.VersionOf(info)
 	return nil
+}
+
+// dirOf is path.Dir for a path that is clean.
+func dirOf(rel string) string {
+	if slash := strings.LastIndexByte(rel, '/'); slash >= 0 {
+		return rel[:slash]
+	}
+	return "."
+}
+
+// glanceAt is lookAt for the small ones among a run of many files in a folder on a local disk. It opens each directory once, and
+// spares each file half of the system calls. It returns the indexes of the files that it has not found right.
+func (c *confirmation) glanceAt(first, end int) (others []int) {
+	_, inFolder := c.destination.(*folder)
+	buffer, release := storage.PackBuffer(pack.MaxFileSize + 1)
+	defer release()
+	for files := c.plan.Files; first < end; {
+		rel, next := dirOf(files[first].Path), first
+		if inFolder && len(files) >= pack.MinFiles {
+			_ = c.found.use(c.destination.dir(), rel, func(dir parent) error { // Whoever looks again says what is wrong.
+				for ; dir.local && next < end && dirOf(files[next].Path) == rel; next++ {
+					if !c.isRight(dir, next, buffer) {
+						others = append(others, next)
+					}
+				}
+				return nil
+			})
+		}
+		if next == first {
+			others, next = append(others, first), first+1
+		}
+		first = next
+	}
+	return others
+}
+
+// isRight reports whether the file at an index of the plan is small, and is in its directory as it was placed.
+func (c *confirmation) isRight(dir parent, index int, buffer []byte) bool {
+	e := &c.plan.Files[index]
+	name := path.Base(e.Path)
+	if !pack.FitsSize(e.Key.Size) {
+		return false
+	} else if c.seen[index] != (vfs.Version{}) {
+		return c.seen[index] == vfs.VersionIn(dir.file, name)
+	}
+	content, version := vfs.ReadIn(dir.file, name, buffer)
+	if int64(len(content)) != e.Key.Size || manifest.HashPiece(e.Key.Layout(), content) != c.placed[e.Path].Root {
+		return false
+	}
+	c.seen[index] = version
+	return true
 }

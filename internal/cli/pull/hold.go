@@ -48,7 +48,7 @@ func (p *Pull) hold(remote *local.Pull) error {
 		if s.NoHandoff != "" {
 			p.noteCopying(s.NoHandoff)
 		}
-		p.record(s, File{Path: s.Entry.Path, Size: s.Entry.Key.Size, ID: s.ID})
+		p.record(&s, File{Path: s.Entry.Path, Size: s.Entry.Key.Size, ID: s.ID})
 		return nil
 	})
 	p.held = Held{held.Folder, held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files, layers, p.request.Token}

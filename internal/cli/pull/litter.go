@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -18,6 +20,8 @@ import (
 
 // litterAge is how long a draft or claim must have stood still to count as litter, where its lock says nothing.
 const litterAge = time.Hour
+
+const scratchPrefix = ".kettle-"
 
 // scratchName matches the results of tempName and claimName, and the names of drafts.
 var scratchName = regexp.MustCompile(`^\.kettle-([A-Z2-7]{26}|[0-9a-f]{24}(-[A-Z2-7]{26}|\.[0-9]+))$`)
@@ -32,7 +36,11 @@ func (p *Pull) sweep() {
 	}
 	defer top.close()
 	delivered, dirs := map[string]bool{}, map[string]bool{".": true}
-	note := func(rel string) { delivered[rel], dirs[path.Dir(rel)] = true, true }
+	note := func(rel string) {
+		if dirs[dirOf(rel)] = true; strings.Contains(rel, scratchPrefix) {
+			delivered[rel] = true
+		}
+	}
 	for _, e := range p.plan.Files {
 		note(d.contentPath(e))
 	}
@@ -45,23 +53,29 @@ func (p *Pull) sweep() {
 			note(file.Path)
 		}
 	}
+	var sweeping errgroup.Group
+	sweeping.SetLimit(maxPlacing)
 	for rel := range dirs {
-		if dir, err := openExisting(d.contentDir(), rel); err == nil {
-			dir.removeLitter(func(name string) bool { return delivered[path.Join(rel, name)] })
-			dir.close()
-		}
+		sweeping.Go(func() error {
+			if dir, err := openExisting(d.contentDir(), rel); err == nil {
+				dir.removeLitter(func(name string) bool { return delivered[path.Join(rel, name)] })
+				dir.close()
+			}
+			return nil
+		})
 	}
+	_ = sweeping.Wait()
 }
 
 func (f parent) removeLitter(spare func(name string) bool) {
-	entries, _ := fs.ReadDir(f.root.FS(), ".")
-	for _, e := range entries {
-		if !e.Type().IsRegular() || !scratchName.MatchString(e.Name()) || spare(e.Name()) {
+	names, _ := f.file.Readdirnames(-1)
+	for _, name := range names {
+		if !strings.HasPrefix(name, scratchPrefix) || !scratchName.MatchString(name) || spare(name) {
 			continue
 		}
-		info, unlocked := f.inspectClaim(e.Name())
-		if info != nil && (unlocked && f.locksAreShared() || time.Since(vfs.ChangeTime(info)) > litterAge) {
-			_ = f.root.Remove(e.Name())
+		info, unlocked := f.inspectClaim(name)
+		if info != nil && info.Mode().IsRegular() && (unlocked && f.locksAreShared() || time.Since(vfs.ChangeTime(info)) > litterAge) {
+			_ = f.root.Remove(name)
 		}
 	}
 }

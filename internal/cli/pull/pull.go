@@ -95,15 +95,15 @@ type Pull struct {
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
-	planned     map[string]source.Key // the plan's files, by path
-	listed      int                   // files in the listing, chosen or not
+	planned     func() map[string]source.Key // the plan's files, by path
+	listed      int                          // files in the listing, chosen or not
 	private     bool
 	published   *source.Publication
 	retired     bool // is set if its tag was found unlisted, and only to make way for later ones
 	destination destination
 
-	mu     sync.Mutex              // guards placed while files are being delivered
-	placed map[string]local.Sealed // by path
+	mu     sync.Mutex               // guards placed while files are being delivered
+	placed map[string]*local.Sealed // by path
 }
 
 // New returns a pull that has not started.
@@ -299,6 +299,9 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 func (p *Pull) newFiles(listing source.Listing, want []int) []int {
 	seen := map[string]bool{} // In the cache, equal files have one blob.
 	empty := (&folder{path: p.destination.contentDir()}).isEmpty()
+	if _, toFolder := p.destination.(*folder); toFolder && empty {
+		return want
+	}
 	return slices.DeleteFunc(slices.Clone(want), func(i int) bool {
 		path := filepath.Join(p.destination.contentDir(), p.destination.contentPath(listing.Files[i]))
 		again := seen[path]
@@ -316,7 +319,7 @@ func (p *Pull) newFiles(listing source.Listing, want []int) []int {
 // of each.
 func (p *Pull) skipPlaced(ctx context.Context, remote *local.Pull) (want []int, err error) {
 	files := remote.Listing.Files
-	placed, before := make([]bool, len(files)), maps.Clone(p.placed)
+	placed, before := make([]bool, len(files)), maps.Collect(maps.All(p.placed))
 	var group errgroup.Group
 	group.SetLimit(maxPlacing)
 	for i, e := range files {
@@ -387,13 +390,16 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if resolved.Listing.Origin().HasRevisions() {
 		p.plan.Commit = resolved.Listing.Commit
 	}
-	p.planned = make(map[string]source.Key, len(files))
-	for _, e := range files {
-		p.planned[e.Path] = e.Key
-	}
+	p.planned = sync.OnceValue(func() map[string]source.Key {
+		planned := make(map[string]source.Key, len(files))
+		for _, e := range files {
+			planned[e.Path] = e.Key
+		}
+		return planned
+	})
 	p.custody.end() // What it has is of another listing.
 	p.published = resolved.Listing.Published
-	p.listed, p.placed = len(resolved.Listing.Files), map[string]local.Sealed{}
+	p.listed, p.placed = len(resolved.Listing.Files), make(map[string]*local.Sealed, len(files))
 	if p.request.Hold == nil {
 		p.destination, err = newDestination(p.request, resolved.Listing, files, p.observer)
 		if c, ok := p.destination.(*cache); ok {
@@ -511,7 +517,7 @@ func (p *Pull) fetchAllBut(ctx context.Context, remote *local.Pull, want []int, 
 
 // checkSealed refuses a file that is not the one asked for.
 func (p *Pull) checkSealed(s local.Sealed) error {
-	if key, planned := p.planned[s.Entry.Path]; !planned || key != s.Entry.Key {
+	if key, planned := p.planned()[s.Entry.Path]; !planned || key != s.Entry.Key {
 		return errcode.New(errcode.Corrupt, "the node sent %q, which was not asked for", s.Entry.Path)
 	}
 	return p.request.checkDigest(s)
@@ -561,7 +567,7 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 func (p *Pull) deliver(s local.Sealed, put func() (Method, error)) error {
 	method, err := p.destination.place(s.Entry, put)
 	if err == nil {
-		p.record(s, File{s.Entry.Path, filepath.Join(p.destination.dir(), s.Entry.Path), s.Entry.Key.Size, s.ID, method})
+		p.record(&s, File{s.Entry.Path, filepath.Join(p.destination.dir(), s.Entry.Path), s.Entry.Key.Size, s.ID, method})
 		// A pull may be killed, so large files are recorded as they come, unless that would mean many long writes.
 		if f, ok := p.destination.(*folder); ok && s.Entry.Key.Size >= minStamped && len(p.plan.Files) <= maxRecordedSingly {
 			p.mu.Lock()
@@ -572,7 +578,7 @@ func (p *Pull) deliver(s local.Sealed, put func() (Method, error)) error {
 	return err
 }
 
-func (p *Pull) record(s local.Sealed, placed File) {
+func (p *Pull) record(s *local.Sealed, placed File) {
 	p.mu.Lock()
 	p.placed[s.Entry.Path] = s
 	p.mu.Unlock()
@@ -613,7 +619,7 @@ func (p *Pull) finish(ctx context.Context) (Result, error) {
 // was a file rather than a release.
 func (p *Pull) identify() (id manifest.Hash, oneFile bool, err error) {
 	target := p.request.Target
-	var release []manifest.ReleaseEntry
+	release := make([]manifest.ReleaseEntry, 0, len(p.plan.Files))
 	for _, e := range p.plan.Files {
 		s, ok := p.placed[e.Path]
 		if !ok {

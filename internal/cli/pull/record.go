@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"compress/flate"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -34,7 +35,7 @@ const (
 	// maxAttribute is Linux's limit on an attribute's value, and on the list of a file's attributes.
 	maxAttribute = 64 << 10
 	// maxRecord bounds a record after decompression.
-	maxRecord = 64 << 20
+	maxRecord = 512 << 20
 )
 
 // record lists the files that one pull set out to deliver. It is written before the first of them, so it
@@ -60,11 +61,28 @@ type recordedFile struct {
 }
 
 func newRecord(repo string, files []source.Entry) record {
-	r := record{Repo: shortHash([]byte(repo))}
+	r := record{Repo: shortHash([]byte(repo)), Files: make([]recordedFile, 0, len(files))}
 	for _, e := range files {
 		r.Files = append(r.Files, recordedFile{Path: e.Path, Key: e.Key})
 	}
 	return r
+}
+
+// longRecord is the number of files from which a record is too long for an attribute, and its encoding takes a noticeable time.
+const longRecord = 4096
+
+// contentName returns the name of a record that has yet to learn anything.
+func (r record) contentName(encode func() []byte) string {
+	if len(r.Files) < longRecord {
+		return shortHash(encode())
+	}
+	sum, line := sha256.New(), []byte(r.Repo+" "+r.Store+"\n")
+	for _, f := range r.Files {
+		line = append(append(append(line, f.Path...), 0, byte(f.Key.Kind)), f.Key.Digest[:]...)
+		_, _ = sum.Write(binary.AppendVarint(line, f.Key.Size))
+		line = line[:0]
+	}
+	return shortHash(sum.Sum(nil))
 }
 
 // isLike reports whether two records are of revisions of one source.
@@ -78,7 +96,8 @@ func (r record) learn(files []recordedFile) {
 	for _, f := range files {
 		byPath[f.Path] = f
 	}
-	for i, own := range r.Files {
+	for i := 0; i < len(r.Files) && len(files) > 0; i++ {
+		own := r.Files[i]
 		f := byPath[own.Path]
 		if f.Key != own.Key {
 			continue
@@ -98,7 +117,11 @@ func shortHash(data []byte) string {
 // encode compresses the record, because ext4 has 4 KiB for all of a folder's attributes.
 func (r record) encode() []byte {
 	var packed bytes.Buffer
-	w, _ := flate.NewWriter(&packed, flate.DefaultCompression) // none of this can fail in memory
+	level := flate.DefaultCompression
+	if len(r.Files) >= longRecord {
+		level = flate.HuffmanOnly
+	}
+	w, _ := flate.NewWriter(&packed, level) // none of this can fail in memory
 	_ = json.NewEncoder(w).Encode(r)
 	_ = w.Close()
 	return packed.Bytes()

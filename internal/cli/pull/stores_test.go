@@ -53,7 +53,7 @@ func TestAFileThatOnlyHasAnotherKeyIsNoLeftover(t *testing.T) {
 		check(t, os.WriteFile(filepath.Join(dir, "weights"), []byte("same"), 0o644))
 		files := []source.Entry{byAddress}
 		first := newFolder(dir, r, source.Listing{Files: files}, files, deaf{})
-		first.remember(map[string]local.Sealed{"weights": {Entry: byAddress, ID: described.ID()}})
+		first.remember(map[string]*local.Sealed{"weights": {Entry: byAddress, ID: described.ID()}})
 		first.found.close()
 
 		listed.Path, files = "weights", []source.Entry{{Path: "config", Key: byAddress.Key}}

@@ -31,12 +31,14 @@ type folder struct {
 	observer Observer
 	found    *openFolders
 
-	listed map[string]source.Entry // every file of the revision, by path
-	chosen map[string]bool
+	// listed returns every file of the revision, and chosen those of the pull, by path. A new folder needs neither.
+	listed func() map[string]source.Entry
+	chosen func() map[string]bool
 	own    record
 	// packed is the encoding of own from when it had packedFiles.
 	packed      []byte
 	packedFiles []recordedFile
+	encoding    sync.WaitGroup // may be setting those two
 	// inherited is set if the folder had one of the chosen paths before this pull, but no record.
 	inherited bool
 	// noteKinds are those that the hub's client has left in the folder.
@@ -60,7 +62,7 @@ type folder struct {
 }
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
-	f := &folder{path: dir, prune: r.Prune, observer: o, listed: map[string]source.Entry{}, chosen: map[string]bool{}, written: new(sync.Map)}
+	f := &folder{path: dir, prune: r.Prune, observer: o, written: new(sync.Map)}
 	f.prepare, f.found = sync.OnceValue(f.saveRecord), newOpenFolders(finding)
 	f.single = r.namesFile() ||
 		r.Target.Origin() == source.NoOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
@@ -74,13 +76,21 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 		f.own.Store = listing.Realm
 	}
 	f.noteKinds = hubNotesIn(dir)
-	f.own.name = shortHash(f.encodeOwn())
-	for _, e := range listing.Files {
-		f.listed[e.Path] = e
-	}
-	for _, e := range files {
-		f.chosen[e.Path] = true
-	}
+	f.own.name = f.own.contentName(f.encodeOwn)
+	f.listed = sync.OnceValue(func() map[string]source.Entry {
+		listed := make(map[string]source.Entry, len(listing.Files))
+		for _, e := range listing.Files {
+			listed[e.Path] = e
+		}
+		return listed
+	})
+	f.chosen = sync.OnceValue(func() map[string]bool {
+		chosen := make(map[string]bool, len(files))
+		for _, e := range files {
+			chosen[e.Path] = true
+		}
+		return chosen
+	})
 	f.inherited = !f.single && !f.isEmpty() && len(f.records()) == 0 &&
 		slices.ContainsFunc(files, func(e source.Entry) bool { return f.has(e.Path) })
 	return f
@@ -116,7 +126,11 @@ func (f *folder) open(ctx context.Context, _ source.Listing, files []source.Entr
 	if err := f.clearWay(ctx); err != nil {
 		return err
 	}
-	return f.markFound(ctx)
+	err := f.markFound(ctx)
+	if err == nil && len(files) >= longRecord { // The node has its own work to do meanwhile.
+		f.encoding.Go(func() { f.packed, f.packedFiles = f.own.encode(), slices.Clone(f.own.Files) })
+	}
+	return err
 }
 
 // markFound notes which of the pull's files are there already, though no pull of this source has written them.
@@ -198,7 +212,7 @@ func (f *folder) clearWay(ctx context.Context) error {
 		return err
 	}
 	needed := map[string]bool{}
-	for p := range f.chosen {
+	for p := range f.chosen() {
 		for dir := path.Dir(p); dir != "."; dir = path.Dir(dir) {
 			needed[dir] = true
 		}
@@ -210,7 +224,7 @@ func (f *folder) clearWay(ctx context.Context) error {
 	}
 	blocking := slices.DeleteFunc(earlier, func(l leftover) bool {
 		for dir := path.Dir(l.path); dir != "."; dir = path.Dir(dir) {
-			if f.chosen[dir] {
+			if f.chosen()[dir] {
 				return false
 			}
 		}
@@ -298,7 +312,7 @@ func (f *folder) saveRecord() error {
 
 // encodeOwn encodes the pull's record, unless it is as it was the last time.
 func (f *folder) encodeOwn() []byte {
-	if f.packed == nil || !slices.Equal(f.packedFiles, f.own.Files) {
+	if f.encoding.Wait(); f.packed == nil || !slices.Equal(f.packedFiles, f.own.Files) {
 		f.packed, f.packedFiles = f.own.encode(), slices.Clone(f.own.Files)
 	}
 	return f.packed
@@ -306,12 +320,16 @@ func (f *folder) encodeOwn() []byte {
 
 // remember adds to the record what the placed files have turned out to be, where their keys do not say. It also restores the
 // record, since a later revision's pull may have dropped from it the files that had not come yet.
-func (f *folder) remember(placed map[string]local.Sealed) {
+func (f *folder) remember(placed map[string]*local.Sealed) {
 	var files []recordedFile
-	for _, s := range placed {
-		files = append(files, recordedFile{Path: s.Entry.Path, Key: s.Entry.Key, ID: s.ID, Found: true}) // That leaves Found as it is.
+	for _, own := range f.own.Files {
+		if own.Key.ByAddress() {
+			if s, ok := placed[own.Path]; ok {
+				files = append(files, recordedFile{Path: s.Entry.Path, Key: s.Entry.Key, ID: s.ID, Found: true}) // That leaves Found as it is.
+			}
+		}
 	}
-	if f.recorded && len(files) > 0 {
+	if f.encoding.Wait(); f.recorded && len(placed) > 0 {
 		f.own.learn(files)
 		_ = f.saveRecord() // The pull's last check looks at the folder.
 	}
@@ -373,7 +391,7 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 	for _, r := range records {
 		for _, file := range r.Files {
 			switch {
-			case f.chosen[file.Path] || f.listed[file.Path].Key == file.Key || !f.has(file.Path):
+			case f.chosen()[file.Path] || f.listed()[file.Path].Key == file.Key || !f.has(file.Path):
 			case r.isLike(f.own) && file.Found:
 				found[file.Path] = true
 			case r.isLike(f.own):
@@ -399,7 +417,7 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 
 // isAsListed reports whether a file that seems left over is this revision's after all. One content can have several keys.
 func (f *folder) isAsListed(ctx context.Context, l leftover) bool {
-	e, listed := f.listed[l.path]
+	e, listed := f.listed()[l.path]
 	return listed && mayBeAny(e.Key, l.keys) && examine(f.path, l.path, func(file *os.File, size int64) (bool, error) {
 		switch {
 		case size != e.Key.Size:
@@ -446,7 +464,7 @@ func (f *folder) unrecorded() (paths []string) {
 		return nil
 	}
 	dirs := map[string]bool{".": true}
-	for p := range f.chosen {
+	for p := range f.chosen() {
 		dirs[path.Dir(p)] = true
 	}
 	for dir := range dirs {
@@ -458,7 +476,7 @@ func (f *folder) unrecorded() (paths []string) {
 		parent.close()
 		for _, e := range entries {
 			p := path.Join(dir, e.Name())
-			if _, listed := f.listed[p]; !listed && !e.IsDir() && !strings.HasPrefix(e.Name(), ".") {
+			if _, listed := f.listed()[p]; !listed && !e.IsDir() && !strings.HasPrefix(e.Name(), ".") {
 				paths = append(paths, p)
 			}
 		}
@@ -474,17 +492,17 @@ func (f *folder) tidy(ctx context.Context, records []record) {
 			continue
 		}
 		r.shrink(func(file recordedFile) bool {
-			if f.chosen[file.Path] {
+			if f.chosen()[file.Path] {
 				return r.isLike(f.own) || !f.isAlso(ctx, file)
 			}
-			return r.isLike(f.own) && f.listed[file.Path].Key != file.Key && !f.has(file.Path)
+			return r.isLike(f.own) && f.listed()[file.Path].Key != file.Key && !f.has(file.Path)
 		})
 	}
 }
 
 // isAlso reports whether a file that this pull has placed may also be the one that another record names. It then belongs to both.
 func (f *folder) isAlso(ctx context.Context, other recordedFile) bool {
-	key, l := f.listed[other.Path].Key, leftover{}.or(other)
+	key, l := f.listed()[other.Path].Key, leftover{}.or(other)
 	if key.Size != other.Key.Size || key == other.Key || key.Kind == other.Key.Kind && !key.ByAddress() {
 		return key == other.Key
 	}

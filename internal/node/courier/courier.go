@@ -23,12 +23,12 @@ import (
 const (
 	// keepFor is how long contents are kept after their last use, and maxKept how many of their bytes are.
 	keepFor = 30 * time.Second
-	maxKept = 4 * wire.MaxMessage
+	maxKept = wire.MaxMessage + 32<<20
 	// maxWaiting bounds the memory of the messages and requests that wait, each of which takes waiterWeight at least.
 	maxWaiting   = 256 << 20
 	waiterWeight = 8 << 10
 	// maxFetching bounds the bytes of the contents that are on their way.
-	maxFetching = 3 * wire.MaxMessage
+	maxFetching = wire.MaxMessage + 32<<20
 )
 
 // Config connects a courier to its node.

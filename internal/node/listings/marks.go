@@ -26,10 +26,7 @@ func (g *gate) exposing(err error) error {
 	return nil
 }
 
-func (g *gate) isWhole(key source.Key) bool {
-	record, _ := g.store.Record(key)
-	return record.Sealed
-}
+func (g *gate) isWhole(key source.Key) bool { return g.store.IsSealed(key) }
 
 // markFetching marks the files that are about to be fetched from a private source. Anyone can list any digest, so a listing
 // says nothing about a file that is here already.

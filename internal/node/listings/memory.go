@@ -182,10 +182,7 @@ func (g *gate) pinnedAddition(q wire.Question) (source.Listing, bool) {
 	if q.Target.ID.IsZero() || q.Kind != wire.FindListing {
 		return source.Listing{}, false
 	}
-	lacking := func(e source.Entry) bool {
-		record, _ := g.store.Record(e.Key)
-		return !g.store.Keeps(e.Key) || !record.Sealed
-	}
+	lacking := func(e source.Entry) bool { return !g.store.Keeps(e.Key) || !g.store.IsSealed(e.Key) }
 	return g.catalog.Search(q.Target, func(item catalog.Item) bool {
 		return item.Origin() == source.NoOrigin && !item.Private && g.offersByID(item, q) && !slices.ContainsFunc(item.Files, lacking)
 	})

@@ -19,9 +19,9 @@ import (
 
 const (
 	// maxJoinedFiles bounds the files of all parts of one release, so that their list fits in a message.
-	maxJoinedFiles = 100_000
+	maxJoinedFiles = source.MaxFiles
 	// maxMeetingFiles bounds those of all meetings together.
-	maxMeetingFiles = 10 * maxJoinedFiles
+	maxMeetingFiles = 2 * maxJoinedFiles
 	// mentionsPerFile is how many parts can share a file for the memory of one more.
 	mentionsPerFile = 32
 )

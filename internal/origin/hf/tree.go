@@ -19,8 +19,8 @@ import (
 // Bounds on a listing, so that a hostile hub cannot exhaust memory or time. The
 // hub recommends at most 100,000 files, and lists them in pages of 1,000.
 const (
-	maxFiles     = 100_000
-	maxPathBytes = 16 << 20
+	maxFiles     = source.MaxFiles
+	maxPathBytes = source.MaxPathBytes
 	maxPages     = 10_000
 )
 

@@ -21,8 +21,8 @@ import (
 
 // Bounds on a listing, so that a hostile store cannot exhaust memory or time. A page has up to 1,000 keys.
 const (
-	maxObjects   = 100_000
-	maxPathBytes = 16 << 20
+	maxObjects   = source.MaxFiles
+	maxPathBytes = source.MaxPathBytes
 	maxPages     = 10_000
 	maxPageSize  = 8 << 20
 	// maxListedETag is how much of an ETag in a list is compared.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kettle-swarm/kettle/internal/pack"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
@@ -24,6 +25,15 @@ type deliveryNotes struct {
 
 // NoteDelivery records that a user is pulling files into a folder, in a way that may share the store's blocks.
 func (g *Collector) NoteDelivery(uid int, folder string, files []source.Entry) {
+	if len(files) >= pack.MinFiles { // The small ones will be copies.
+		var large []source.Entry
+		for _, e := range files {
+			if !pack.Fits(e.Key) {
+				large = append(large, e)
+			}
+		}
+		files = large
+	}
 	notes := &g.deliveries
 	notes.mu.Lock()
 	defer notes.mu.Unlock()

@@ -23,6 +23,9 @@ var ErrInUse = errors.New("there will be room once others are done with the file
 // fit. Otherwise they must pass through the store, and it returns as many of the largest as fit together. It fails with
 // NoSpace if not even one does. It evicts nothing.
 func (g *Collector) Passage(ctx context.Context, keys []source.Key) (fit []source.Key, _ error) {
+	if g.hasAmpleRoom(keys, evict.Room{}) {
+		return nil, nil
+	}
 	if short, err := g.cfg.Store.Shortage(storage.Need{Files: keys}); err != nil || !short.Any() {
 		return nil, nil //nolint:nilerr // Stored files need no room, and opening any other gives the error.
 	}
@@ -66,4 +69,13 @@ func (g *Collector) passageOnDuty(keys []source.Key) ([]source.Key, error) {
 	}
 	room.Release() // It has come free meanwhile.
 	return missing[:1], nil
+}
+
+// hasAmpleRoom reports whether some files and an extra would fit even if none were stored or reserved. That takes no look at each.
+func (g *Collector) hasAmpleRoom(keys []source.Key, extra evict.Room) bool {
+	for _, key := range keys {
+		extra = extra.Plus(storage.Footprint(key.Size))
+	}
+	short, err := g.cfg.Store.Shortage(storage.Need{Extra: extra})
+	return err == nil && !short.Any()
 }

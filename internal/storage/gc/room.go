@@ -331,6 +331,8 @@ func (g *Collector) roomForCopies(files, copied []source.Key) evict.Room {
 	anyNew := slices.ContainsFunc(files, func(key source.Key) bool { return !g.cfg.Store.Has(key) })
 	if room.Disk < minCopies || !anyLarge && !anyNew {
 		room.Disk = 0
+	} else if g.hasAmpleRoom(files, room) {
+		return room
 	} else if short, _ := g.cfg.Store.Shortage(storage.Need{Files: files, Extra: room}); short.Disk > 0 && g.cfg.Store.HasReflinks() {
 		room.Disk = 0
 	}

@@ -9,8 +9,8 @@ import (
 
 // These bound what members can make the index remember. Files beyond them are ignored.
 const (
-	maxStoredPerMember = 1 << 20
-	maxStored          = 1 << 22
+	maxStoredPerMember = 1 << 22 // An added file has two keys.
+	maxStored          = 1 << 23
 )
 
 // index records which members store which files, for the files that nobody is using. Each distinct file has a slot,

@@ -13,7 +13,7 @@ const (
 	maxAccounts  = 1 << 18
 	maxMembers   = 1 << 16
 	maxPaidWords = 1 << 21
-	maxStored    = 2 << 20 // They fit in one message.
+	maxStored    = 8 << 20 // They fit in one message.
 )
 
 // Copy is a replica's copy of the coordinator's accounts. The zero value is no copy.
