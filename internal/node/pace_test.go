@@ -86,7 +86,7 @@ func TestARepairKeepsToTheOriginRate(t *testing.T) {
 func TestAFolderWhoseListNoPeerCouldGetIsRefused(t *testing.T) {
 	t.Parallel()
 	n := startSite(t, repo(config), 1).nodes[0]
-	files := make([]node.Addition, 33_000)
+	files := make([]node.Addition, 240_000)
 	for i := range files {
 		files[i].Path = fmt.Sprint(strings.Repeat(strings.Repeat("d", 250)+"/", 4), i)
 		files[i].Open = func() (*os.File, error) { return nil, os.ErrNotExist }

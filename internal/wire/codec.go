@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // Message is a pointer to one of this package's message types.
@@ -76,7 +78,7 @@ var (
 	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.UserBufferEncMode()
 	decoding, _ = cbor.DecOptions{
 		MaxNestedLevels:   16,
-		MaxArrayElements:  maxPieces,
+		MaxArrayElements:  max(maxPieces, source.MaxFiles),
 		MaxMapPairs:       256, // The rest is room for the fields of later releases.
 		IndefLength:       cbor.IndefLengthForbidden,
 		TagsMd:            cbor.TagsForbidden,

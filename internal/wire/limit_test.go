@@ -14,8 +14,8 @@ import (
 )
 
 func TestTheLongestListThatIsAcceptedCanBeSent(t *testing.T) {
-	for _, length := range []int{206, 1024} {
-		files := sort.Search(100_000, func(n int) bool { return wire.CheckListing(n+1, (n+1)*length) != nil })
+	for _, length := range []int{139, 1024} {
+		files := sort.Search(source.MaxFiles, func(n int) bool { return wire.CheckListing(n+1, (n+1)*length) != nil })
 		key := source.Key{Kind: source.SHA256, Size: source.MaxSize, Digest: manifest.Hash{1}}
 		entry := source.Entry{Path: strings.Repeat("x", length), Key: key, Root: manifest.Hash{1}}
 		var frame bytes.Buffer
@@ -31,7 +31,7 @@ func TestTheLongestListThatIsAcceptedCanBeSent(t *testing.T) {
 
 func TestAListOfTheMostFilesWithTheLongestPathsCanBeSent(t *testing.T) {
 	var verdict error
-	if problem := wire.CheckListing(100_000, 100_000*1024); problem != nil {
+	if problem := wire.CheckListing(source.MaxFiles, source.MaxFiles*1024); problem != nil {
 		verdict = problem
 	}
 	knownissue.Expect(t, verdict)
