@@ -76,6 +76,8 @@ type manner struct {
 	delivery bool
 	// stock is set if nobody is given the files, which then need no check from the disk.
 	stock bool
+	// unlisted is as in [listings.Permit].
+	unlisted bool
 	// bundled is set for DeliverBundled.
 	bundled func(Bundle) error
 }
@@ -86,6 +88,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	sealed, bundled, end := n.meterPull(len(entries), sealed, how.bundled)
 	defer func() { end(err) }()
 	permit := n.listings.NewPermit(target, listing, token)
+	permit.Unlisted = how.unlisted
 	allowed, err := permit.Begin(ctx, func(reason string) {
 		for _, e := range entries[:min(len(entries), 1)] {
 			update(status.File{Path: e.Path, Key: e.Key, Waiting: reason})

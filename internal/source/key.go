@@ -38,10 +38,14 @@ const (
 	Xet
 	// Pack keys hold a hash of the keys of some small files; see package pack. No listing has one.
 	Pack
+	// Draft keys are random. One names a file only while its publisher is still hashing it, and no listing has one.
+	Draft
 )
 
 // kindNames are the kinds as a key's text spells them.
-var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked", GitBlob256: "git256", Xet: "xet", Pack: "pack"}
+var kindNames = [...]string{
+	SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked", GitBlob256: "git256", Xet: "xet", Pack: "pack", Draft: "draft",
+}
 
 const gitDigestLength = 20
 
@@ -187,7 +191,7 @@ func (k Key) Valid() bool {
 	if a := Algorithm(k.Digest[0]); k.Kind == Checked && (a < SumCRC32 || a > lastAlgorithm) {
 		return false
 	}
-	return k.Kind >= SHA256 && k.Kind <= Pack && k.Size >= 0 && k.Size <= MaxSize
+	return k.Kind >= SHA256 && k.Kind <= Draft && k.Size >= 0 && k.Size <= MaxSize
 }
 
 // Compare orders keys, so that walks over them are repeatable.

@@ -48,6 +48,15 @@ func (s *Service) OpenImported(files []source.Key) {
 	g.warn(errors.Join(g.ledger.Settle(keys), g.ledger.Belong(listed, ledger.Anyone)))
 }
 
+// NotePublished saves the listing of a published release, whose files have their roots, as a pull of some of those would.
+func (s *Service) NotePublished(ctx context.Context, listing source.Listing, files []source.Entry) {
+	notes := make(map[string]Delivered, len(files))
+	for _, e := range files {
+		notes[e.Path] = Delivered{Root: e.Root, ID: manifest.FileID(e.Key.Size, e.Key.Digest, e.Root)}
+	}
+	s.saves.release(ctx, s.question(source.Target{}, ""), listing, notes)
+}
+
 // Openable reports whether OpenImported would change a file.
 func (s *Service) Openable(key source.Key) bool { return s.gate.openable(key) }
 
@@ -56,6 +65,9 @@ func (g *gate) openable(key source.Key) bool {
 	owners := g.ledger.Owners(key)
 	return (slices.Contains(owners, ledger.Unsettled) || slices.Contains(owners, ledger.Beside)) && !slices.Contains(owners, ledger.Added)
 }
+
+// Unsettled reports whether a file has come with an addition or a publish that has not succeeded, as far as this node knows.
+func (s *Service) Unsettled(key source.Key) bool { return s.gate.unsettled(key) }
 
 func (g *gate) unsettled(key source.Key) bool {
 	return slices.Contains(g.ledger.Owners(key), ledger.Unsettled)
