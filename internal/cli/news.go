@@ -33,5 +33,8 @@ func supersedes(now local.Resolved, last source.Listing) bool {
 	if taken := now.Listing.Taken; now.Remembered && (!taken.After(last.Taken) || taken.After(time.Now())) {
 		return false
 	}
+	if p := now.Listing.Published; p.IsAlias() && last.Published.IsAlias() && p.Moves <= last.Published.Moves { // The table may be an old one.
+		return false
+	}
 	return now.Listing.Commit != last.Commit || now.Listing.Sum() != last.Sum()
 }

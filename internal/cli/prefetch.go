@@ -325,9 +325,9 @@ func (p *prefetcher) awaitCommit(ctx context.Context, deployed source.Listing) l
 	}
 }
 
-// stepOf returns the place of a listing among the tags of its name, or nil if it has none.
+// stepOf returns the place of a listing among the tags of its name, or nil if it has none. An alias may move to any.
 func stepOf(l source.Listing) *registry.Step {
-	if l.Published == nil || l.Published.Sequence == 0 {
+	if l.Published == nil || l.Published.Sequence == 0 || l.Published.IsAlias() {
 		return nil
 	}
 	return &registry.Step{Tag: l.Published.Tag, Sequence: l.Published.Sequence}

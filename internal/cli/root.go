@@ -79,7 +79,8 @@ crosses each site's link to the hub about once.`,
 	addGroup(root, "Getting and sharing files:", newPullCommand(), newPathCommand(), newRunCommand(), newWatchCommand(),
 		newAddCommand())
 	addGroup(root, "Getting files onto many machines:", newPrefetchCommand(), newKeepCommand(), newUnkeepCommand())
-	addGroup(root, "Publishing your own releases:", newPublishCommand(), newTagsCommand(), newUnpublishCommand())
+	addGroup(root, "Publishing your own releases:", newPublishCommand(), newTagsCommand(), newAliasCommand(),
+		newUnpublishCommand())
 	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newInitCommand(), newStatusCommand(),
 		newNodesCommand(), newDoctorCommand(), newDrainCommand(), newGiveUpCommand(), newRecoverCommand())
 	addGroup(root, "Managing stored files:", newManageCommands()...)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -38,10 +39,10 @@ func newWatchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "watch NAME",
 		Short: "Print a folder for each new version, once it is here",
-		Long: `Get the present version of a published name, a branch, an oci:// tag or an s3://
-prefix, and then each new one. For each, print a line with the version and a
-read-only folder, as "kettle path" gives. A name may be watched before its first
-tag.
+		Long: `Get the present version of a published name, an alias, a branch, an oci:// tag or
+an s3:// prefix, and then each new one. For each, print a line with the version
+and a read-only folder, as "kettle path" gives. A name may be watched before its
+first tag.
 
 A folder stays until the next line has been read and --linger has passed, or until
 the command ends. A tag is known at once, and the hub is asked every --interval.
@@ -124,7 +125,7 @@ func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error
 		return err
 	}
 	follow := w.followOrigin
-	if w.news.Published {
+	if w.news.Published && !slices.Contains(w.news.Aliases, source.ShortRevision(w.address.Revision)) {
 		follow = w.followTags
 	}
 	group, ctx := errgroup.WithContext(cmd.Context())
@@ -177,7 +178,7 @@ func (w *watcher) await(ctx context.Context, interval time.Duration) {
 // followTags prints the tags of a published name until ctx ends.
 func (w *watcher) followTags(ctx context.Context) error {
 	if !source.MeansLatest(w.address.Revision) {
-		return errcode.New(errcode.Invalid, "a tag never changes; watch %s", w.address.Repo)
+		return errcode.New(errcode.Invalid, "%s is not an alias, and a tag never changes; watch %s", w.address.Target, w.address.Repo)
 	}
 	tags := &watchedName{watcher: w}
 	tags.noteDoubt(w.news)
@@ -310,6 +311,9 @@ func (w *watcher) hold(ctx context.Context, target source.Target, display *progr
 		return watch.Line{}, local.Resolved{}, failedDownload{why, began}
 	}
 	line := watch.Line{Version: wire.SnapshotOf(target, held.Listing).Commit, ID: result.ID, Path: held.Folder, Hold: held.Lock}
+	if held.Listing.Published.IsAlias() {
+		line.Tag = held.Listing.Published.Tag
+	}
 	return line, local.Resolved{Listing: held.Listing, Remembered: result.Remembered}, nil
 }
 

@@ -181,8 +181,22 @@ func (n *Node) Retire(ctx context.Context, target source.Target, keep int, waiti
 	return n.names.Retire(ctx, target, keep, waiting)
 }
 
-// Tags is [names.Service.Tags].
+// Alias is [names.Service.Alias].
+func (n *Node) Alias(ctx context.Context, alias source.Target, tag string, waiting func(reason string)) (names.Outcome, error) {
+	if err := n.names.Admit(ctx, alias.Repo, waiting); err != nil {
+		return names.Outcome{}, err
+	}
+	return n.names.Alias(ctx, alias, tag, waiting)
+}
+
+// Tags is [names.Service.Tags], or [names.Service.Names] for a namespace.
 func (n *Node) Tags(ctx context.Context, name string, waiting func(reason string)) (names.Outcome, error) {
+	if source.CheckNamespace(name) == nil {
+		if err := n.names.Admit(ctx, name+"/name", waiting); err != nil {
+			return names.Outcome{}, err
+		}
+		return n.names.Names(ctx, name, waiting)
+	}
 	if err := n.names.Admit(ctx, name, waiting); err != nil {
 		return names.Outcome{}, err
 	}

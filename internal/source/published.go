@@ -23,11 +23,16 @@ type Publication struct {
 	Sequence uint64 `json:"sequence,omitempty"`
 	// Latest is set if the name was asked for without a tag.
 	Latest bool `json:"latest,omitempty"`
+	// Moves is set if it was asked for by an alias. It counts the moves of that alias, so a later answer has no fewer.
+	Moves int `json:"moves,omitempty"`
 	// Unanswered are the sites that could not be asked. They may know of a later tag, or of a conflict.
 	Unanswered []string `json:"unanswered,omitempty"`
 	// Caveat is any other reason why the answer may be behind, with how to rule that out.
 	Caveat string `json:"caveat,omitempty"`
 }
+
+// IsAlias reports whether the name was asked for by an alias. The receiver may be nil.
+func (p *Publication) IsAlias() bool { return p != nil && p.Moves > 0 }
 
 // IsShortID reports whether text could be the start of an identifier, and is not a whole one.
 func IsShortID(text string) bool {
@@ -96,6 +101,15 @@ func ParseNewTag(text string) (Target, error) {
 		return Target{}, errLikeCommit(target.Revision)
 	}
 	return target, err
+}
+
+// ParseAlias reads NAMESPACE/NAME@ALIAS, and checks the tag that it is to name, if there is one. An alias is spelled like a tag.
+func ParseAlias(text, tag string) (Target, error) {
+	alias, err := ParseNewTag(text)
+	if err == nil && tag != "" {
+		_, err = ParsePublished(alias.Repo + "@" + tag)
+	}
+	return alias, err
 }
 
 func errLikeCommit(tag string) error {

@@ -11,6 +11,7 @@ from os import PathLike, fspath
 from pathlib import Path
 
 from kettle._command import KettleError, flags, output, running
+from kettle._names import alias, aliases, names, tags
 from kettle._release import Release, open
 from kettle._steps import Step, publish_tensors
 from kettle._updates import Update, updates
@@ -22,11 +23,15 @@ __all__ = [
     "Step",
     "Update",
     "Version",
+    "alias",
+    "aliases",
     "hold",
+    "names",
     "open",
     "publish",
     "publish_tensors",
     "pull",
+    "tags",
     "updates",
     "watch",
 ]

@@ -48,10 +48,6 @@ def pulled(target: str) -> dict[str, torch.Tensor]:
     return {name: tensor for shard in shards for name, tensor in shard.items()}
 
 
-def tags(name: str) -> list[str]:
-    return subprocess.check_output(["kettle", "tags", name], text=True).split()
-
-
 @contextlib.contextmanager
 def no_second_keeper() -> Iterator[None]:
     os.kill(SECOND_KEEPER, signal.SIGSTOP)
@@ -80,7 +76,7 @@ class Publishing(unittest.TestCase):
             steps.append(kettle.publish_tensors(state, f"team/order@{seed}"))
         for seed, step in enumerate(steps):
             self.assertEqual(bits(pulled(step.wait())), bits(model(seed)))
-        self.assertEqual(tags("team/order"), list("01234"))
+        self.assertEqual(kettle.tags("team/order"), list("01234"))
 
     def test_the_identifier_follows_from_the_tensors_alone(self) -> None:
         a, b = np.arange(1 << 18, dtype="<f4").reshape(512, 512), np.arange(3)
@@ -95,7 +91,7 @@ class Publishing(unittest.TestCase):
         ]
         # It must not change between releases either.
         self.assertEqual({step.wait()[:16] for step in steps}, {"4c36c8f2a1b814d4"})
-        self.assertEqual(tags("team/same"), ["1", "2"])
+        self.assertEqual(kettle.tags("team/same"), ["1", "2"])
 
     @small_shards
     def test_ranks_divide_a_model_or_bring_their_own_tensors(self) -> None:
@@ -129,11 +125,11 @@ class Publishing(unittest.TestCase):
         with self.assertRaisesRegex(kettle.KettleError, "unlisted/name@1"):
             kettle.publish_tensors(state, "team/after@1")
         kettle.publish_tensors(state, "team/after@2").wait()
-        self.assertEqual(tags("team/after"), ["2"])
+        self.assertEqual(kettle.tags("team/after"), ["2"])
 
     def test_a_trainer_that_exits_finishes_its_steps_or_fails(self) -> None:
         done = trainer("for i in 1, 2: kettle.publish_tensors(state, f'team/go@{i}')")
-        self.assertEqual((done.returncode, tags("team/go")), (0, ["1", "2"]))
+        self.assertEqual((done.returncode, kettle.tags("team/go")), (0, ["1", "2"]))
         done = trainer("""
             atexit.register(print, "handled")
             kettle.publish_tensors({"w": numpy.zeros(9)}, "team/go@1")
@@ -207,6 +203,35 @@ class Updating(unittest.TestCase):
                 self.assertFalse(a.any())
             update.apply({"a": a, "b": a, "tied to a": a})
         self.assertTrue(a.all())
+
+
+class Naming(unittest.TestCase):
+    def test_an_alias_is_pulled_followed_listed_and_removed(self) -> None:
+        for i in range(3):
+            kettle.publish_tensors({"w": np.full(1, i)}, f"team/pick@{i}").wait()
+        self.assertIn("team/pick", kettle.names("team"))
+        kettle.alias("team/pick@best", "1")
+        own = {"w": np.full(1, 9)}
+        with contextlib.closing(kettle.updates("team/pick@best", timeout=20)) as moves:
+            for tag in "102":  # It may move back.
+                kettle.alias("team/pick@best", tag)
+                update = next(moves)
+                update.apply(own)
+                self.assertEqual((update.tag, own["w"][0]), (tag, int(tag)))
+                snapshot = kettle.pull("team/pick@best")
+                ref = snapshot.parent.parent / "refs/best"
+                self.assertEqual({snapshot.name, ref.read_text()}, {update.version})
+
+        kettle.alias("team/pick@best", "0")
+        kettle.publish_tensors(own, "team/pick@3", keep=1).wait()
+        self.assertEqual(kettle.tags("team/pick"), ["0", "3"])
+        self.assertEqual(kettle.aliases("team/pick"), {"best": "0"})
+        for name, tag, code in ("best", "9", 3), ("3", "0", 2), ("latest", "0", 2):
+            with self.assertRaises(kettle.KettleError) as raised:
+                kettle.alias(f"team/pick@{name}", tag)
+            self.assertEqual(raised.exception.code, code)
+        kettle.alias("team/pick@best", None)
+        self.assertEqual(kettle.aliases("team/pick"), {})
 
 
 unittest.main()

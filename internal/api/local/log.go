@@ -85,6 +85,8 @@ func describeChange(r request) (command, release string) {
 		return "publish", r.Publish.Name + r.Publish.PartOf
 	case r.Unpublish != "":
 		return "unpublish", r.Unpublish
+	case r.Alias != nil:
+		return "alias " + cmp.Or(r.Alias.Tag, "--remove"), r.Alias.Name
 	case r.Retire != nil:
 		return "unpublish", r.Retire.Name
 	case r.Standing != nil:

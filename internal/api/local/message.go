@@ -84,6 +84,7 @@ type request struct {
 	Publish      *publishRequest    `json:"publish,omitempty"`
 	Unpublish    string             `json:"unpublish,omitempty"`
 	Retire       *retireRequest     `json:"retire,omitempty"`
+	Alias        *aliasRequest      `json:"alias,omitempty"`
 	Tags         string             `json:"tags,omitempty"`
 	Drain        *drainRequest      `json:"drain,omitempty"`
 	Init         bool               `json:"init,omitempty"`

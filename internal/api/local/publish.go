@@ -22,7 +22,9 @@ type Namer interface {
 	Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Publication, error)
 	// Retire ends all but the latest few tags of a name, and the target's own.
 	Retire(ctx context.Context, target source.Target, keep int, waiting func(reason string)) (Publication, error)
-	// Tags lists the tags of a name, the latest last.
+	// Alias makes an alias name a tag, or removes it if the tag is empty.
+	Alias(ctx context.Context, alias source.Target, tag string, waiting func(reason string)) (Publication, error)
+	// Tags lists the tags of a name, the latest last, or the latest tag of each name in a namespace.
 	Tags(ctx context.Context, name string, waiting func(reason string)) (Publication, error)
 	// Drain returns once no published release depends on the node. With undo, it lets the node keep releases again.
 	Drain(ctx context.Context, undo bool, waiting func(reason string)) (Publication, error)
@@ -49,6 +51,11 @@ type publishRequest struct {
 type retireRequest struct {
 	Name string `json:"name"`
 	Keep int    `json:"keep"`
+}
+
+type aliasRequest struct {
+	Name string `json:"name"`
+	Tag  string `json:"tag,omitempty"`
 }
 
 type drainRequest struct {
@@ -81,7 +88,12 @@ func (c Client) Retire(ctx context.Context, target source.Target, keep int, wait
 	return publication(c.await(ctx, request{Retire: &retireRequest{target.String(), keep}}, nil, waiting, nil))
 }
 
-// Tags lists the tags of a published name, the latest last.
+// Alias makes an alias name a tag, or removes it if the tag is empty.
+func (c Client) Alias(ctx context.Context, alias source.Target, tag string, waiting func(reason string)) (Publication, error) {
+	return publication(c.await(ctx, request{Alias: &aliasRequest{alias.String(), tag}}, nil, waiting, nil))
+}
+
+// Tags lists the tags of a published name, the latest last, or the latest tag of each name in a namespace.
 func (c Client) Tags(ctx context.Context, name string, waiting func(reason string)) (Publication, error) {
 	return publication(c.await(ctx, request{Tags: name}, nil, waiting, nil))
 }
@@ -187,6 +199,12 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 		return drainOnce(ctx, node, r.Drain.Undo, waiting)
 	case r.Tags != "":
 		return node.Tags(ctx, r.Tags, waiting)
+	case r.Alias != nil:
+		alias, err := source.ParseAlias(r.Alias.Name, r.Alias.Tag)
+		if err != nil {
+			return outcome, err
+		}
+		return node.Alias(ctx, alias, r.Alias.Tag, waiting)
 	case r.Publish != nil && r.Publish.Part != (source.Part{}):
 		if name, err = r.Publish.PartOf, r.Publish.Part.Check(); err != nil {
 			return outcome, err

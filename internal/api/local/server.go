@@ -226,7 +226,7 @@ func (x *exchange) waiting(reason string) {
 func (x *exchange) answer(ctx context.Context) error {
 	r, err := x.next(ctx)
 	closeIfAny(r.file)
-	if err == nil && (r.Publish != nil || r.Unpublish != "" || r.Retire != nil || r.Drain != nil || r.GiveUp || r.Volumes != nil || r.Standing != nil) {
+	if err == nil && (r.Publish != nil || r.Unpublish != "" || r.Retire != nil || r.Alias != nil || r.Drain != nil || r.GiveUp || r.Volumes != nil || r.Standing != nil) {
 		err = x.checkWaiting() // A command that was interrupted while the node was paused must not undo a later one.
 	}
 	if r.Plan != nil {
@@ -243,7 +243,7 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.pull(ctx, *r.Resolve)
 	case r.Add != nil:
 		return x.add(ctx, *r.Add)
-	case r.Publish != nil, r.Unpublish != "", r.Retire != nil, r.Tags != "", r.Drain != nil, r.Expand != nil:
+	case r.Publish != nil, r.Unpublish != "", r.Retire != nil, r.Alias != nil, r.Tags != "", r.Drain != nil, r.Expand != nil:
 		return x.names(ctx, r.request)
 	case r.Init, len(r.Lost) > 0:
 		return x.found(ctx, r.Lost)

@@ -56,7 +56,9 @@ func (a *answer) follows(ref hfcache.Ref) bool {
 
 // isLaterThan asks the node whether the answer is later than a ref to another commit.
 func (a *answer) isLaterThan(ctx context.Context, ref hfcache.Ref) (bool, error) {
-	if a.published != nil {
+	if a.published.IsAlias() {
+		return a.isLaterMove(ctx, ref.Commit)
+	} else if a.published != nil {
 		return a.isLaterTag(ctx, ref.Commit)
 	}
 	select { // After this, no answer that the site shares is older than the ref's.
@@ -96,6 +98,22 @@ func (a *answer) isRememberedAsLater(ctx context.Context, other string, taken ti
 	seen := cmp.Or(known.Listing.Named[cmp.Or(a.pull.request.Target.Revision, source.DefaultRevision)], known.Listing.Taken)
 	if known.Listing.Commit != other || !seen.Before(taken) {
 		return false, a.undecided(other, errors.New("the hub is failing"))
+	}
+	return true, nil
+}
+
+// isLaterMove is isLaterThan for an alias, which may move to any tag. Only a new answer can tell.
+func (a *answer) isLaterMove(ctx context.Context, other string) (bool, error) {
+	target := a.pull.request.Target
+	switch now, err := a.lookUp(ctx, target.Revision); {
+	case err != nil:
+		return false, err
+	case now.Listing.Commit == other:
+		return false, nil
+	case now.Listing.Commit != a.commit:
+		return false, fmt.Errorf("%s %w", target, errOvertaken)
+	case !isCurrent(now):
+		return false, a.undecided(other, errors.New("a site did not answer"))
 	}
 	return true, nil
 }

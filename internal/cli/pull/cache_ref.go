@@ -49,7 +49,7 @@ func isCurrent(r local.Resolved) bool {
 // the origin, if anything depends on that.
 func (r Request) mayHaveMoved(ctx context.Context, node local.Client, answer local.Resolved) bool {
 	switch {
-	case !r.Target.ID.IsZero() || r.Target.NamesCommit() || answer.Listing.Published != nil && !source.MeansLatest(r.Target.Revision):
+	case !r.Target.ID.IsZero() || r.Target.NamesCommit() || r.namesTag(answer.Listing.Published):
 		return false
 	case r.Commit == "":
 		return !isCurrent(answer)
@@ -58,6 +58,15 @@ func (r Request) mayHaveMoved(ctx context.Context, node local.Client, answer loc
 		return err != nil || !isCurrent(now) || now.Listing.Commit != r.Commit
 	}
 	return false
+}
+
+// namesTag reports whether the target is known to be a published tag, which never moves. An answer about a job's commit does not say
+// whether the job asked by an alias.
+func (r Request) namesTag(found *source.Publication) bool {
+	if found == nil || found.IsAlias() || source.MeansLatest(r.Target.Revision) {
+		return false
+	}
+	return r.Commit == "" || found.Tag == source.ShortRevision(r.Target.Revision)
 }
 
 // moveRefs points the revision at the snapshot, unless the cache has a later commit. It reports whether the revision now

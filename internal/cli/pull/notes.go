@@ -66,6 +66,9 @@ func PublishedNote(target source.Target, found *source.Publication) string {
 	if found != nil && source.MeansLatest(target.Revision) {
 		return withDoubts(found, "a later tag", "Starting on "+target.Repo+"@"+found.Tag+".")
 	}
+	if found.IsAlias() {
+		return withDoubts(found, "a later move of the alias", target.String()+" is "+found.Tag+".")
+	}
 	return withDoubts(found, "a conflicting publish or an unpublish")
 }
 

@@ -200,7 +200,7 @@ func (p *Pull) isDropped(err error) bool {
 		p.published != nil && (errcode.Is(err, errcode.RepoNotFound) || errors.Is(err, errUnlisted))
 	target := p.request.Target
 	return gone && cmp.Or(p.plan.Commit, p.request.Commit) != "" && !target.NamesCommit() &&
-		(p.published == nil || source.MeansLatest(target.Revision))
+		(p.published == nil || source.MeansLatest(target.Revision) || p.published.IsAlias())
 }
 
 // errUnlisted ends an attempt at the latest tag of a published name, and never the pull.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -45,6 +46,8 @@ func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
 	case len(t.Abandoned(proposal)) > 0:
 		return wire.Binding{}, errcode.New(errcode.Unavailable, "an interrupted publish of other files holds the tag %s, "+
 			"until every site has said that it has not confirmed that publish", proposal)
+	case len(owners) == 0 && t.IsAlias(source.Target{Repo: proposal.Name, Revision: proposal.Tag}):
+		return wire.Binding{}, errcode.New(errcode.Invalid, "%s is an alias; publish under another tag, and move the alias with `kettle alias`", proposal)
 	case len(owners) > 1:
 		return wire.Binding{}, conflict(owners)
 	case len(owners) == 1 && Key(owners[0]) != Key(proposal):

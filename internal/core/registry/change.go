@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"encoding/json"
 	"iter"
 	"maps"
@@ -26,6 +27,7 @@ type record struct {
 	Retired   *PublishID    `json:"retired,omitempty"`
 	Withdrawn *PublishID    `json:"withdrawn,omitempty"`
 	Freed     *PublishID    `json:"freed,omitempty"`
+	Move      *Move         `json:"move,omitempty"`
 }
 
 // Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, undoes nothing.
@@ -43,6 +45,9 @@ type Change struct {
 	Lapse *wire.Binding `json:"lapse,omitempty"`
 	// Free is an abandoned publish, which must give up its tag unless it has been confirmed.
 	Free *wire.Binding `json:"free,omitempty"`
+	// Move is a move of an alias that is to be decided, and Moved one that another site has decided.
+	Move  *Move `json:"move,omitempty"`
+	Moved *Move `json:"moved,omitempty"`
 }
 
 // Verdict is the answer to a Change.
@@ -79,6 +84,8 @@ func (c Change) Subject() string {
 		return strings.ToLower(c.Free.Name)
 	case len(c.Commit) > 0:
 		return strings.ToLower(c.Commit[0].Name)
+	case c.Move != nil, c.Moved != nil:
+		return cmp.Or(c.Move, c.Moved).Name
 	case c.Order != nil:
 		return "(orders)" // They share one limit.
 	}
@@ -127,7 +134,13 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 	case err == nil && c.Free != nil:
 		return [][]byte{encode(record{Freed: new(IDOf(*c.Free))})}, encode(Verdict{})
 	case err == nil && len(c.Commit) > 0:
+		c = t.withoutSpared(c)
 		return append(c.reasons(), Records(c.Commit...)...), encode(Verdict{})
+	case err == nil && c.Move != nil && c.Move.valid():
+		records, verdict := t.decideMove(*c.Move)
+		return records, encode(verdict)
+	case err == nil && c.Moved != nil && c.Moved.valid():
+		return c.Moved.records(), encode(Verdict{})
 	case err == nil && c.Order != nil && c.Order.Check() == nil:
 		if problem := t.checkRoomFor(*c.Order); problem != nil {
 			return nil, encode(Verdict{Problem: errcode.From(problem)})
@@ -166,6 +179,10 @@ func (t *Table) MergeRecord(text []byte) (changed bool) {
 	case err == nil && r.Freed != nil:
 		changed = t.addText(text)
 		put(&t.freed, *r.Freed, true)
+	case err == nil && r.Move != nil && r.Move.valid():
+		if changed = t.addText(text); changed {
+			t.addMove(*r.Move)
+		}
 	case err == nil && r.Home != nil:
 		if changed = t.addText(text); changed {
 			put(&t.homes, r.Home.Key, append(t.homes[r.Home.Key], *r.Home))

@@ -1,5 +1,5 @@
 // Package registry is the table of published names, as a state machine that a site's voters keep (change.go). It
-// decides what a name means (tags.go), whether a tag may be bound (binding.go), which machines keep a release (placement.go),
+// decides what a name means (tags.go, aliases.go), whether a tag may be bound (binding.go), which machines keep a release (placement.go),
 // and which versions a standing order asks for (orders.go).
 //
 // The package does no I/O and reads no clock.
@@ -49,6 +49,8 @@ type Table struct {
 	retired, withdrawn map[PublishID]bool
 	// freed has the abandoned publishes that these voters will never confirm. It means nothing for a confirmed publish.
 	freed map[PublishID]bool
+	// aliases has the moves of each, by name and then by alias.
+	aliases map[string]map[string]moves
 
 	// registers has the text of each register, by key. The maps after it have their values.
 	registers map[uint64]register

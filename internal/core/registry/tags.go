@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,6 +18,17 @@ func (t *Table) Tagged(name, tag string) []wire.Binding {
 // Live returns the bindings of a name that are published at present, the latest first.
 func (t *Table) Live(name string) []wire.Binding {
 	return slices.DeleteFunc(t.Named(name), func(b wire.Binding) bool { return !b.Live() })
+}
+
+// Latest returns the latest binding of each name in a namespace that has one, in order of name.
+func (t *Table) Latest(namespace string) (latest []wire.Binding) {
+	for _, name := range slices.Sorted(maps.Keys(t.byName)) {
+		if source.Namespace(name) == strings.ToLower(namespace) {
+			live := t.Live(name)
+			latest = append(latest, live[:min(len(live), 1)]...)
+		}
+	}
+	return latest
 }
 
 // Newest divides Live after the latest few tags. One that has a conflict does not count.
@@ -44,9 +56,8 @@ func (t *Table) Conflicts(name string) (tags []string) {
 	return tags
 }
 
-// Resolve returns the binding that a target means. Its revision is a tag, the start of an identifier, or a word for the
-// latest tag.
-func (t *Table) Resolve(target source.Target) (wire.Binding, error) {
+// resolveTag is Resolve for a revision that is no alias.
+func (t *Table) resolveTag(target source.Target) (wire.Binding, error) {
 	live := t.Live(target.Repo)
 	tag := target.Revision
 	if source.MeansLatest(tag) && len(live) > 0 {

@@ -52,6 +52,11 @@ func (s *Service) commitEverywhere(ctx context.Context, waiting func(reason stri
 	if err := s.commit(ctx, waiting, changes...); err != nil {
 		return doubt{}, err
 	}
+	return s.commitElsewhere(ctx, waiting, changes...)
+}
+
+// commitElsewhere is the second half of commitEverywhere.
+func (s *Service) commitElsewhere(ctx context.Context, waiting func(reason string), changes ...registry.Change) (doubt, error) {
 	d, err := s.catchUp(ctx, waiting)
 	d.unanswered = s.otherSites(d.unanswered)
 	for i := 0; err == nil && i < len(changes); i++ {
@@ -65,6 +70,14 @@ func (s *Service) commitEverywhere(ctx context.Context, waiting func(reason stri
 		d.unanswered = union(d.unanswered, reply.Unanswered)
 	}
 	return d, err
+}
+
+// saveIfAlone is saveElsewhere, unless another site has saved the change. The sites that have answered a drained node may be drained too.
+func (s *Service) saveIfAlone(ctx context.Context, d doubt, waiting func(reason string)) error {
+	if len(d.unanswered) < len(s.cfg.Remotes()) && !s.Drained() {
+		return nil
+	}
+	return retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
 }
 
 // serveChange answers a [wire.NameChange]. A member passes it on, since only the coordinator knows whether the voters have room.

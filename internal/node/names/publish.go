@@ -21,6 +21,8 @@ type Outcome struct {
 	Bindings []wire.Binding `json:"bindings"`
 	// Conflicts are those tags of a listed name that have several contents, and so cannot be pulled.
 	Conflicts []string `json:"conflicts,omitempty"`
+	// Aliases are those of a name that was listed, or that has lost a tag.
+	Aliases []registry.Alias `json:"aliases,omitempty"`
 	// Keepers are the machines that have promised to keep a published release: two, or two for each share.
 	Keepers []wire.Addr `json:"keepers,omitempty"`
 	// Unanswered are the sites that will hear of the change only when they are back.

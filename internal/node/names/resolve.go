@@ -23,12 +23,19 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 ) (source.Listing, error) {
 	target.Revision = source.ShortRevision(target.Revision)
 	b, d, err := s.lookUp(ctx, target)
+	var moves int
+	s.read(func(t *registry.Table) {
+		if err == nil && t.IsAlias(target) { // It may have moved since, and the count must be that of the binding.
+			moves = t.CountMoves(target)
+			b, err = t.Resolve(target)
+		}
+	})
 	if err != nil {
 		return source.Listing{}, err
 	}
 	b.Name = target.Repo // as the caller spells it
 	listing, err := s.Listing(ctx, b, waiting)
-	if errcode.Is(err, errcode.RevisionNotFound) && source.MeansLatest(target.Revision) { // Another tag is the latest now.
+	if errcode.Is(err, errcode.RevisionNotFound) && (source.MeansLatest(target.Revision) || moves > 0) { // It may mean another tag now.
 		return s.Resolve(ctx, target, waiting)
 	}
 	if err != nil {
@@ -41,7 +48,8 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 		}
 	})
 	listing.Published = &source.Publication{
-		Tag: b.Tag, Sequence: b.Sequence, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Caveat: d.caveat,
+		Tag: b.Tag, Sequence: b.Sequence, Latest: source.MeansLatest(target.Revision), Moves: moves,
+		Unanswered: d.unanswered, Caveat: d.caveat,
 	}
 	return listing, nil
 }
@@ -124,6 +132,9 @@ func (s *Service) Withdrawn(listing source.Listing) error {
 	}
 	if listing.Published.Latest { // The name may mean something else now.
 		return errcode.New(errcode.Changed, "%s was unpublished meanwhile, and is no longer the latest", named[0])
+	}
+	if listing.Published.IsAlias() {
+		return errcode.New(errcode.Changed, "%s was unpublished meanwhile, and its alias may have moved", named[0])
 	}
 	return errcode.New(errcode.RevisionNotFound, "%s was unpublished meanwhile; ask for another tag", named[0])
 }

@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -17,17 +18,20 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 		if ids := t.Publishes(target.Repo, target.Revision); len(ids) > 0 {
 			return ids, nil
 		}
+		if t.IsAlias(target) {
+			return nil, errcode.New(errcode.Invalid, "%s is an alias; unpublish its tag, or run `kettle alias --remove %[1]s`", target)
+		}
 		return nil, errcode.New(errcode.RevisionNotFound, "%s was never published; check the name and the tag", target)
 	})
 }
 
-// Retire unpublishes all but the latest few tags of a name. The target's own tag stays in any case.
+// Retire unpublishes all but the latest few tags of a name. The target's own tag stays in any case, and so does any that an alias names.
 func (s *Service) Retire(ctx context.Context, target source.Target, keep int, waiting func(reason string)) (Outcome, error) {
 	return s.end(ctx, waiting, true, func(t *registry.Table) ([]registry.PublishID, error) {
 		var tags []string
 		_, old := t.Newest(target.Repo, keep)
 		for _, b := range old {
-			if b.Tag != target.Revision {
+			if b.Tag != target.Revision && !t.Spared(b.Name, b.Tag) {
 				tags = append(tags, b.Tag)
 			}
 		}
@@ -46,7 +50,9 @@ func (s *Service) end(ctx context.Context, waiting func(reason string), retiring
 	}
 	chosen := plan.Of(ctx)
 	if chosen.Ends == nil {
-		if s.read(func(t *registry.Table) { chosen.Ends, err = choose(t) }); err != nil {
+		if s.read(func(t *registry.Table) { chosen.Ends, err = choose(t) }); errcode.Is(err, errcode.Invalid) {
+			return Outcome{}, err
+		} else if err != nil {
 			return Outcome{}, d.notFound(err)
 		}
 		if chosen.Unheard = d.unanswered; len(chosen.Ends) == 0 {
@@ -63,18 +69,33 @@ func (s *Service) end(ctx context.Context, waiting func(reason string), retiring
 		return Outcome{}, errcode.New(errcode.Unavailable,
 			"the daemon has restarted and no longer knows what it was to unpublish, so that may or may not have happened; run this again")
 	}
-	changes := registry.Commits(tombstones)
-	for i := range changes {
-		changes[i].Withdraws, changes[i].Retires = !retiring, retiring
+	if err := s.commit(ctx, waiting, endings(tombstones, retiring)...); err != nil {
+		return Outcome{}, err
 	}
-	if d, err = s.commitEverywhere(ctx, waiting, changes...); err != nil {
+	s.read(func(t *registry.Table) { // The voters spare a tag that an alias has come to name, and other sites must not end it either.
+		ended := slices.DeleteFunc(slices.Clone(chosen.Ends), func(id registry.PublishID) bool {
+			publish, _ := t.Publish(id)
+			return publish.Live()
+		})
+		outcome.Aliases = t.Aliases(tombstones[0].Name)
+		if len(ended) < len(chosen.Ends) {
+			outcome.Bindings, tombstones = t.End(ended)
+		}
+	})
+	if d, err = s.commitElsewhere(ctx, waiting, endings(tombstones, retiring)...); err != nil {
 		return Outcome{}, err
 	}
 	s.copies.review(ctx) // The room is free when the command ends.
 	// A site that did not answer at first may have a publish that was not chosen.
 	outcome.Unanswered, outcome.Caveat = union(chosen.Unheard, d.unanswered), d.caveat
-	if len(d.unanswered) >= len(s.cfg.Remotes()) || s.Drained() { // The sites that have answered may be drained too.
-		err = retry(ctx, waiting, func() error { return s.saveElsewhere(ctx) })
+	return outcome, s.saveIfAlone(ctx, d, waiting)
+}
+
+// endings returns the changes that commit some tombstones.
+func endings(tombstones []wire.Binding, retiring bool) []registry.Change {
+	changes := registry.Commits(tombstones)
+	for i := range changes {
+		changes[i].Withdraws, changes[i].Retires = !retiring, retiring
 	}
-	return outcome, err
+	return changes
 }

@@ -41,6 +41,8 @@ type News struct {
 	// Unpublished has the other tags from that place on. A tag may be in neither list, if the table is an old one.
 	Unpublished []registry.Step `json:"unpublished,omitempty"`
 	Conflicts   []string        `json:"conflicts,omitempty"`
+	// Aliases are the aliases that the name has.
+	Aliases []string `json:"aliases,omitempty"`
 	// Retired has the latest few tags that have ended only to make way for later ones, wherever the watcher is.
 	Retired []string `json:"retired,omitempty"`
 	// Unanswered and Caveat are as in [source.Publication]. Behind is set if the site's own voters did not answer.
@@ -121,7 +123,10 @@ func (s *Service) caughtUp(ctx context.Context, w Watch) (news News) {
 // tagsIn returns what a table says of the name, up to the first gap after a step. The digest does not depend on the watcher's place.
 func (w Watch) tagsIn(t *registry.Table, vouched registry.Step, behind bool) News {
 	news := News{Published: true, Conflicts: t.Conflicts(w.Target.Repo), Behind: behind}
-	news.Digest = digestOf(behind)
+	news.Digest = digestOf(behind, t.CountMoves(w.Target))
+	for _, a := range t.Aliases(w.Target.Repo) {
+		news.Aliases = append(news.Aliases, a.Alias)
+	}
 	for _, b := range slices.Backward(t.Unbroken(w.Target.Repo, vouched)) {
 		step := registry.StepOf(b)
 		retired := !b.Live() && len(news.Retired) < recentTags && t.Retired(b)

@@ -26,6 +26,8 @@ type Plan struct {
 	Unheard []string             `json:"unheard,omitempty"`
 	// Orders are the records of the standing orders that it gives or ends.
 	Orders []registry.Order `json:"orders,omitempty"`
+	// Move is the ID of its move of an alias.
+	Move uint64 `json:"move,omitzero"`
 	// Begun is set before a change that has no record, and so must not be made again.
 	Begun bool `json:"begun,omitzero"`
 }
