@@ -1,19 +1,15 @@
-"""The model that the trainer and the workers share."""
+"""What the trainer and the workers share."""
+
+import os
 
 import torch
 from torch import nn
 
-NAME = "team/example"
-WIDTH = 512
-
-
-def build() -> nn.Module:
-    return nn.Sequential(
-        nn.Linear(WIDTH, 4 * WIDTH), nn.GELU(), nn.Linear(4 * WIDTH, 1)
-    )
+NAME = os.environ.get("POLICY_NAME", "team/example")
 
 
 def fingerprint(model: nn.Module) -> str:
-    """Return the model's output for a fixed input."""
+    """Return a language model's loss on a fixed input."""
+    tokens = torch.arange(100, 116)[None]
     with torch.no_grad():
-        return f"{model(torch.ones(WIDTH)).item():.4f}"
+        return f"{model.eval()(tokens, labels=tokens).loss.item():.4f}"

@@ -2,11 +2,12 @@
 
 import kettle
 import policy
-from torch.distributed.checkpoint.hf_storage import HuggingFaceStorageReader
-from torch.distributed.checkpoint.state_dict_loader import load
+from transformers import AutoConfig, AutoModelForCausalLM
 
-model = policy.build()
-for step in kettle.watch(policy.NAME):
-    reader = HuggingFaceStorageReader(str(step.path))
-    load(model.state_dict(), storage_reader=reader, no_dist=True)
-    print(step.tag, policy.fingerprint(model), flush=True)
+model = None
+for update in kettle.updates(policy.NAME):
+    if model is None:
+        config = AutoConfig.from_pretrained(update.path)
+        model = AutoModelForCausalLM.from_config(config)  # type: ignore[no-untyped-call]
+    update.apply(model.state_dict())
+    print(update.tag, policy.fingerprint(model), flush=True)

@@ -3,6 +3,7 @@ package python
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -61,7 +62,10 @@ func TestAWatchLoopIsNeverMisled(t *testing.T) {
 }
 
 func TestTwoWorkersLoadWhatTwoRanksHaveTrained(t *testing.T) {
-	s := newSite(t, 3)
+	s, model := newSite(t, 3), t.TempDir()
+	save := exec.CommandContext(t.Context(), s.python, append([]string{"-B", "model.py", model}, strings.Fields(os.Getenv("EXAMPLE_MODEL"))...)...)
+	save.Env, save.Stderr = append(os.Environ(), "HF_HOME="+t.TempDir()), t.Output()
+	s.Must(save.Run())
 	var outputs []string
 	for machine := 1; machine <= 2; machine++ {
 		output, err := os.Create(filepath.Join(t.TempDir(), "output"))
@@ -73,8 +77,8 @@ func TestTwoWorkersLoadWhatTwoRanksHaveTrained(t *testing.T) {
 		outputs = append(outputs, output.Name())
 	}
 	trained := strings.Split(s.on(0).Run(0, filepath.Join(filepath.Dir(s.python), "torchrun"),
-		"--standalone", "--nproc-per-node", "2", filepath.Join(s.source, "examples/trainer.py")).Stdout, "\n")
-	if len(trained) != 3 {
+		"--standalone", "--nproc-per-node", "2", filepath.Join(s.source, "examples/trainer.py"), model).Stdout, "\n")
+	if len(trained) != 3 || trained[1][len("step-2"):] == trained[2][len("step-3"):] {
 		t.Fatalf("the trainer printed %q", trained)
 	}
 	for _, output := range outputs {
