@@ -92,6 +92,7 @@ var (
 	_ local.Resumer    = controlled{}
 	_ local.Dispatcher = controlled{}
 	_ local.Holder     = controlled{}
+	_ local.Comparer   = controlled{}
 	_ local.Recorder   = controlled{}
 	_ local.Orderer    = controlled{}
 	_ local.Logger     = controlled{}

@@ -67,6 +67,18 @@ func (s *Store) Excerpt(key source.Key) (Excerpt, error) {
 	return Excerpt{}, ErrChanged
 }
 
+// Recognises reports whether a file starts with the content of a sealed key, and that has the given root. It reads every byte, and
+// checks by tags where it can. False is no verdict, since the store may lack the key. Readers is as in [Excerpt].
+func (s *Store) Recognises(ctx context.Context, key source.Key, root manifest.Hash, file io.ReaderAt, readers *Readers) bool {
+	e, err := s.Excerpt(key)
+	if err != nil {
+		return false
+	}
+	defer e.Close()
+	e.Data, e.Readers = file, readers
+	return manifest.Root(e.Layout, e.Layer) == root && e.Check(ctx) == nil
+}
+
 // addLedger gives an excerpt its tags and, unless it has them, its hashes.
 func (s *Store) addLedger(e *Excerpt, key source.Key) error {
 	file, err := s.openLedger(key, vfs.Read)

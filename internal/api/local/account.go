@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 )
 
@@ -41,13 +42,14 @@ type account struct {
 	shares                                                              shares
 	connections, files, requestBytes, listingBytes, additions, closings *semaphore.Weighted
 	kept                                                                *keptLists
+	readers                                                             *storage.Readers // of the files that are being compared
 }
 
 func newAccount(s shares) *account {
 	share := semaphore.NewWeighted
 	return &account{
 		s, share(s.connections), share(s.files), share(s.requestBytes), share(s.listingBytes), share(s.additions), share(s.closings),
-		&keptLists{limit: s.keptBytes},
+		&keptLists{limit: s.keptBytes}, storage.NewReaders(),
 	}
 }
 

@@ -16,6 +16,7 @@
 //	    then keep         → waiting…, publication
 //	unpublish, retire, tags or drain → waiting…, publication
 //	expand                → waiting…, id
+//	compare, then a file  → same
 //	manage                → report
 //	yield                 → (the end of the connection)
 //	resolve               → waiting…, listing
@@ -88,6 +89,7 @@ type request struct {
 	GiveUp       bool               `json:"give_up,omitempty"`
 	Expand       *expandRequest     `json:"expand,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`
+	Compare      *compareRequest    `json:"compare,omitempty"`
 	Manage       *inventory.Request `json:"manage,omitempty"`
 	File         *Addition          `json:"file,omitempty"`      // comes with a descriptor, unless that is to be borrowed
 	Lent         bool               `json:"lent,omitempty"`      // comes with the descriptors, in order
@@ -133,6 +135,7 @@ type reply struct {
 	Held         *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
 	Volumes      *volumesReply     `json:"volumes,omitempty"`
 	ID           manifest.Hash     `json:"id,omitzero"`
+	Same         bool              `json:"same,omitempty"`
 	Stored       bool              `json:"stored,omitempty"`
 	Plan         *plan.Plan        `json:"plan,omitempty"`
 	GivenUp      *givenUp          `json:"given_up,omitempty"`

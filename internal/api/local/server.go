@@ -162,7 +162,7 @@ func (x *exchange) read(ctx context.Context) {
 	}
 }
 
-// readOne reads a message. Descriptors are taken only for an addition whose turn has come.
+// readOne reads a message. Descriptors are taken only for an addition or a comparison whose turn has come.
 func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 	if x.held.additions == 0 {
 		if err = x.receiveRest(x.conn, nil, &r.request); err == nil && (r.Add != nil || r.Publish != nil) {
@@ -170,6 +170,8 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 				x.held.additions++
 			}
 			x.isPart = r.Publish != nil && r.Publish.Part.Count > 0
+		} else if err == nil && r.Compare != nil && x.account.additions.TryAcquire(1) { // Its caller can hash sooner than wait.
+			x.held.additions++
 		}
 		return r, err
 	}
@@ -240,6 +242,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.found(ctx, r.Lost)
 	case r.GiveUp:
 		return x.giveUp(ctx)
+	case r.Compare != nil:
+		return x.compare(ctx, *r.Compare)
 	case r.Manage != nil:
 		return x.manage(ctx, *r.Manage)
 	case r.ResolveOrder != nil, r.Order != nil:

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -84,6 +85,8 @@ type Source struct {
 	folders *openFolders
 	custody *custody
 	hashers *storage.Readers
+	// node, unless it is zero, is asked to check large files.
+	node local.Client
 }
 
 // mayLink reports whether the delivery may have the file's own permissions. The node sets them, but whoever
@@ -129,11 +132,6 @@ func (s Source) checkCopy(ctx context.Context, copied *os.File) error {
 		return cmp.Or(err, ErrChanged)
 	}
 	return nil
-}
-
-// matches reports whether a file starts with the source's content.
-func (s Source) matches(ctx context.Context, file *os.File) (bool, error) {
-	return storage.Content{Size: s.Size, Root: s.Root, ID: s.ID}.IsIn(ctx, file, s.hashers)
 }
 
 // Place makes the slash-separated relPath under dir a copy of src, by the

@@ -342,7 +342,7 @@ func (p *Pull) source(e source.Entry, private bool) Source {
 	return Source{
 		Key: e.Key, Size: e.Key.Size, Linkable: weights && !p.request.Copy, Private: weights && private || e.OwnerOnly,
 		Own: p.request.Copy, Distrust: p.request.Force, path: e.Path, oneOfMany: len(p.plan.Files) > maxPlacingSmall,
-		folders: p.folders, custody: &p.custody, hashers: p.hashers,
+		folders: p.folders, custody: &p.custody, hashers: p.hashers, node: p.node,
 	}
 }
 
