@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -20,12 +21,34 @@ func Copy(ctx context.Context, dst *os.File, src io.ReaderAt, size int64) error 
 	if !Small(size) && vfs.FreeIn(dst) >= size+minFreeForHuge {
 		huge = vfs.HugePagesIn(dst, size)
 	}
-	if huge != nil {
-		_ = dst.Truncate(size) // Otherwise it gets ordinary pages.
+	if huge == nil {
+		return copyRange(ctx, dst, src, 0, size)
 	}
 	defer huge.Close()
-	return eachSpan(ctx, src, 0, size, spanLength, func(span []byte, offset int64) error {
-		huge.Prepare(offset)
+	_ = dst.Truncate(size) // Otherwise it gets ordinary pages.
+	return eachStripe(ctx, manifest.LayoutOf(size), copiers, func(s stripe) error {
+		start := int64(s.index) * stripeLength
+		for offset := start; offset < min(start+stripeLength, size); offset += chunk.MaxLength {
+			length := min(chunk.MaxLength, size-offset)
+			read := func(room []byte) bool {
+				n, _ := src.ReadAt(room, offset)
+				return n == len(room)
+			}
+			if huge.Prepare(offset); huge.Fill(offset, length, read) {
+				noteProgress(ctx)
+			} else if err := copyRange(ctx, dst, src, offset, length); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// copiers bounds the stripes that all calls of Copy put in huge pages at once. More would only wait for their pages.
+var copiers = newReaders(16)
+
+func copyRange(ctx context.Context, dst *os.File, src io.ReaderAt, offset, length int64) error {
+	return eachSpan(ctx, src, offset, length, spanLength, func(span []byte, offset int64) error {
 		if offset > 0 && offset%writebackBytes == 0 {
 			vfs.StartSync(dst)
 		}

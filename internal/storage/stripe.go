@@ -20,7 +20,8 @@ type stripe struct{ index, first, end int }
 func stripes(layout manifest.Layout) int { return int((layout.Size + stripeLength - 1) / stripeLength) }
 
 // fileReaders returns how many stripes of a file are read at once: enough to keep the cores busy, and a disk too.
-func fileReaders() int { return min(max(runtime.GOMAXPROCS(0), 8), 32) }
+// GOMAXPROCS would not do, since an idle daemon lowers it.
+func fileReaders() int { return min(max(runtime.NumCPU(), 8), 32) }
 
 // eachStripe calls do for every stripe, many at once, until one call fails. Each call takes one of readers, unless it is
 // the only one: a small file does not queue behind large ones. While they all hang, it makes one call at a time without.
