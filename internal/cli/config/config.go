@@ -63,6 +63,8 @@ type Settings struct {
 	// HelperCache is the memory for pieces that only others want, and NoLending keeps it for this site's use.
 	HelperCache Size
 	NoLending   bool
+	// Memory is for the verified pieces that streams read and pass on.
+	Memory Size
 	// Zero limits are none.
 	Quota                  Size
 	KeepFree               Space
@@ -86,6 +88,12 @@ type Settings struct {
 
 // DefaultHelperCache holds two seconds of a 2 Gbit/s origin link, so that a single gateway can keep such a link busy.
 const DefaultHelperCache = 512 << 20
+
+// DefaultMemory keeps 48 pieces of a 5 GB shard on their way to a stream, which is enough for a row of machines to feed each other.
+const DefaultMemory = 1 << 30
+
+// minMemory holds four of the largest pieces.
+const minMemory = 64 << 20
 
 const (
 	fileFlag = "config"
@@ -147,6 +155,9 @@ func (s *Settings) flags() *pflag.FlagSet {
 	s.HelperCache = DefaultHelperCache
 	f.Var(&s.HelperCache, "helper-cache", "most memory for pieces that this node fetches only for others; 0 keeps it from doing so")
 	f.Lookup("helper-cache").DefValue = humanize.IBytes(DefaultHelperCache)
+	s.Memory = DefaultMemory
+	f.Var(&s.Memory, "memory", "most memory for the pieces that streams read, and pass on to other machines; used only while there are streams")
+	f.Lookup("memory").DefValue = humanize.IBytes(DefaultMemory)
 	// The next two leave disk space to others; there is no gain to measure. Off because they evict files and fail pulls, and the
 	// right size depends on the machine. Set one on any disk that Kettle shares, as the packages and the chart do. See
 	// journal/a-file-with-no-room.md.
