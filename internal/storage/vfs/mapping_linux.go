@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -57,22 +58,30 @@ func (m *mapping) use(offset, length int64, do func([]byte) bool) bool {
 
 // shed takes some pages out of the process's page tables. The file keeps them, and the next use maps them again.
 func (m *mapping) shed(pages pageRange) {
-	m.mu.RLock()
+	if !m.mu.TryRLock() { // It is being closed, which may wait for a slow use.
+		return
+	}
 	defer m.mu.RUnlock()
 	if start, end := pages.first*hugePage, min((pages.last+1)*hugePage, int64(len(m.mapped))); start < end {
 		_ = unix.Madvise(m.mapped[start:end], unix.MADV_DONTNEED)
 	}
 }
 
-// maxResident bounds the bytes of all mappings that have been used and not yet shed. They take no memory but the files' own,
-// and yet count as the process's.
-const maxResident = 64 << 20
+const (
+	// maxResident is how many bytes of mappings are used before they are shed. They take no memory but the files' own, and yet
+	// count as the process's. As many again may be in the course of being shed.
+	maxResident = 64 << 20
+	// maxResidence makes that less at rates where shedding is seldom, and so costs nothing.
+	maxResidence = 20 * time.Millisecond
+)
 
 // residentSet has the huge pages that may be in the process's page tables. They are shed together, since each call
 // interrupts every core that runs the process; see journal/one-file-from-many-cores.md.
 type residentSet struct {
-	mu    sync.Mutex
-	pages map[page]struct{}
+	mu       sync.Mutex // guards pages and emptied
+	shedding sync.Mutex // taken with mu held, so that no page is added while two full sets wait
+	pages    map[page]struct{}
+	emptied  time.Time
 }
 
 type page struct {
@@ -86,21 +95,25 @@ var resident = residentSet{pages: map[page]struct{}{}}
 
 // add follows a use of some bytes. The caller holds no mapping's lock.
 func (r *residentSet) add(m *mapping, start, end int64) {
-	for m, pages := range r.overflow(m, start, end) {
+	r.mu.Lock()
+	for index := start / hugePage; index*hugePage < end; index++ {
+		r.pages[page{m, index}] = struct{}{}
+	}
+	if len(r.pages) < maxResident/hugePage && time.Since(r.emptied) < maxResidence {
+		r.mu.Unlock()
+		return
+	}
+	ranges := r.empty()
+	r.shedding.Lock()
+	defer r.shedding.Unlock()
+	r.mu.Unlock()
+	for m, pages := range ranges {
 		m.shed(pages)
 	}
 }
 
-// overflow enters the pages of some bytes. If that fills the set, it empties the set and returns what to shed.
-func (r *residentSet) overflow(m *mapping, start, end int64) map[*mapping]pageRange {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for index := start / hugePage; index*hugePage < end; index++ {
-		r.pages[page{m, index}] = struct{}{}
-	}
-	if len(r.pages) < maxResident/hugePage {
-		return nil
-	}
+// empty returns the range that covers each mapping's pages, and forgets them. The caller holds mu.
+func (r *residentSet) empty() map[*mapping]pageRange {
 	ranges := map[*mapping]pageRange{}
 	for p := range r.pages {
 		pages, begun := ranges[p.of]
@@ -110,5 +123,6 @@ func (r *residentSet) overflow(m *mapping, start, end int64) map[*mapping]pageRa
 		ranges[p.of] = pageRange{min(pages.first, p.index), max(pages.last, p.index)}
 	}
 	clear(r.pages)
+	r.emptied = time.Now()
 	return ranges
 }
