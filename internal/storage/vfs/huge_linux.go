@@ -3,11 +3,9 @@ package vfs
 import (
 	"context"
 	"errors"
-	"github.com/kettle-swarm/kettle/internal/kx"
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -23,7 +21,7 @@ const (
 
 // All files of the process share these.
 var (
-	collapsing = semaphore.NewWeighted(int64(kx.Coll) << 20)
+	collapsing = semaphore.NewWeighted(maxCollapsing)
 	collapses  thrift
 )
 
@@ -42,8 +40,8 @@ type HugePages struct {
 }
 
 type run struct {
-	prepared    sync.Once
-	huge, asked atomic.Bool
+	prepared sync.Once
+	huge     atomic.Bool
 }
 
 // NewHugePages returns nil unless a file is large and on tmpfs. It must have its full size already.
@@ -62,7 +60,6 @@ func NewHugePages(f File, size int64) *HugePages {
 func (h *HugePages) Close() {
 	if h != nil {
 		h.close()
-		println("SKIPS", skips.Add(h.skipped.Load()), thrifty.Load(), failed.Load())
 	}
 }
 
@@ -76,48 +73,22 @@ func (h *HugePages) Prepare(offset int64) (grown bool) {
 	if h == nil || h.refused.Load() {
 		return false
 	}
-	index := offset / hugeRun
-	for next := index + 1; next <= index+int64(kx.Ahead) && next < int64(len(h.runs)); next++ {
-		if r := &h.runs[next]; !r.asked.Load() && !r.asked.Swap(true) {
-			go func() {
-				_ = collapsing.Acquire(context.Background(), hugeRun)
-				defer collapsing.Release(hugeRun)
-				r.prepared.Do(func() { h.make(next) })
-			}()
-		}
-	}
-	h.runs[index].asked.Store(true)
-	h.runs[index].prepared.Do(func() { // Other writers wait, since the kernel gives up on pages that are in use.
-		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(kx.Wait)*time.Millisecond)
-		defer cancel()
-		if collapsing.Acquire(ctx, hugeRun) != nil {
+	r := &h.runs[offset/hugeRun]
+	r.prepared.Do(func() { // Other writers wait, since the kernel gives up on pages that are in use.
+		if !collapses.allows() {
 			h.skipped.Add(1)
 			return
 		}
-		defer collapsing.Release(hugeRun)
-		h.make(index)
+		start := offset - offset%hugeRun
+		err := h.collapse(start)
+		resident.add(&h.mapping, start, start+hugeRun)
+		if r.huge.Store(err == nil); err != nil && !errors.Is(err, unix.EAGAIN) {
+			h.refused.Store(true)
+		}
 		grown = true
 	})
 	return grown
 }
-
-func (h *HugePages) make(index int64) {
-	if kx.NoThrift == 0 && !collapses.allows() {
-		h.skipped.Add(1)
-		thrifty.Add(1)
-		return
-	}
-	err := h.collapse(index * hugeRun)
-	resident.add(&h.mapping, index*hugeRun, (index+1)*hugeRun)
-	if err != nil {
-		failed.Add(1)
-	}
-	if h.runs[index].huge.Store(err == nil); err != nil && !errors.Is(err, unix.EAGAIN) {
-		h.refused.Store(true)
-	}
-}
-
-var thrifty, failed, skips atomic.Int64
 
 // Write follows Prepare. It copies p into the file's pages, and reports whether it could. If not, the caller must write all
 // of p in the usual way, which also names any error. Many goroutines can copy at once, where the kernel lets only one write.
@@ -127,7 +98,7 @@ func (h *HugePages) Write(p []byte, offset int64) bool {
 
 // Fill is Write for a caller that puts the bytes in their room itself. It must not keep the room, and may be stopped halfway.
 func (h *HugePages) Fill(offset, length int64, fill func(room []byte) bool) bool {
-	return h != nil && kx.NoMap == 0 && h.runs[offset/hugeRun].huge.Load() && h.use(offset, length, fill)
+	return h != nil && h.runs[offset/hugeRun].huge.Load() && h.use(offset, length, fill)
 }
 
 // collapse moves a run to huge pages, and fills its holes. EAGAIN says nothing about other runs.
@@ -143,6 +114,13 @@ func (h *HugePages) collapse(start int64) error {
 			return err
 		}
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), runSaving)
+	defer cancel()
+	if collapsing.Acquire(ctx, end-start) != nil { // On a busy machine, turns come more slowly than a fast link fills runs.
+		h.skipped.Add(1)
+		return unix.EAGAIN
+	}
+	defer collapsing.Release(end - start)
 	var err error
 	collapses.paid(cpuTime(func() { err = unix.Madvise(h.mapped[start:end], unix.MADV_COLLAPSE) }))
 	return err
