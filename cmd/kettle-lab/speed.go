@@ -24,6 +24,7 @@ func newSpeedCommand() *cobra.Command {
   late        a pull from holders that are not the limit   curl
   hub         a pull from a hub that is not the limit      curl
   again       a second pull, into another folder           cp-stored
+  in-place    a second pull, into the same folder          the faster of read and read-direct
   step        a pull of a successor with 2% changed        curl
   add         kettle add                                   the slower of cp and sha256
   publish     kettle publish, in a site of two             the same
@@ -68,6 +69,7 @@ func newSpeedCommand() *cobra.Command {
 	f.StringArrayVar(&cfg.Flags, "flag", nil, "a `FLAG` for the daemon that is timed; repeatable")
 	f.StringSliceVar(&cfg.References, "against", nil, "other `WAYS` to compare with: any of the above, plain, mapped, direct, nginx or nginx8")
 	f.StringVar(&cfg.Neighbour, "neighbour", "", "run a `JOB` beside each work: cpu or disk")
+	f.BoolVar(&cfg.Warm, "warm", false, "touch free memory before each run, on a virtual machine that gives it back to its host")
 	f.IntVar(&cfg.Repeats, "repeats", 5, "runs of each")
 	return cmd
 }
@@ -108,7 +110,8 @@ func printSpeeds(w io.Writer, cfg speed.Config, work string, results []speed.Res
 		}
 		_, cpu := column(func(r speed.Result) float64 { return r.CPU.Seconds() / float64(cfg.Size) * (1 << 30) })
 		peak := slices.MaxFunc(runs[name], func(a, b speed.Result) int { return int(a.PeakMemory - b.PeakMemory) })
-		fmt.Fprintf(w, ", CPU %.2f s/GiB, peak %d MiB", cpu, peak.PeakMemory>>20)
+		_, holders := column(func(r speed.Result) float64 { return r.HoldersCPU.Seconds() / float64(cfg.Size) * (1 << 30) })
+		fmt.Fprintf(w, ", CPU %.2f s/GiB (holders %.2f), peak %d MiB", cpu, holders, peak.PeakMemory>>20)
 		if cfg.Neighbour != "" {
 			speeds, _ := column(func(r speed.Result) float64 { return r.NeighbourSpeed })
 			fmt.Fprintf(w, ", neighbour's speed %s", speeds)

@@ -47,7 +47,7 @@ var References = map[string]Reference{
 	"http8":       {do: serveTo(crowd), stored: true},
 }
 
-func (ref Reference) measure(ctx context.Context, r *release, dir string) (time.Duration, error) {
+func (ref Reference) measure(ctx context.Context, r *release, dir string, prepare func()) (time.Duration, error) {
 	if ref.stored {
 		stored := *r
 		stored.dir = filepath.Join(dir, "stored")
@@ -56,6 +56,7 @@ func (ref Reference) measure(ctx context.Context, r *release, dir string) (time.
 		}
 		r = &stored
 	}
+	prepare()
 	began := time.Now()
 	err := ref.do(ctx, r, dir)
 	return time.Since(began), err

@@ -32,7 +32,9 @@ type Config struct {
 	References []string
 	// Neighbour, if set, names a job that runs beside each build's work: see Neighbours.
 	Neighbour string
-	Repeats   int
+	// Warm has memory touched before each run; see warm.
+	Warm    bool
+	Repeats int
 }
 
 // Result is one timed run.
@@ -40,9 +42,9 @@ type Result struct {
 	// Subject is a build or a reference.
 	Work, Subject string
 	Elapsed       time.Duration
-	// The rest is measured only for builds. CPU is that of all daemons and commands.
-	CPU        time.Duration
-	PeakMemory int64
+	// The rest is measured only for builds. CPU is that of all daemons and commands, and HoldersCPU the holders' part of it.
+	CPU, HoldersCPU time.Duration
+	PeakMemory      int64
 	// NeighbourSpeed is the neighbour's rate of work during the run, over its rate just before.
 	NeighbourSpeed float64
 }
@@ -111,7 +113,7 @@ func subjectsOf(name string, cfg Config, r *release, sites []*site) (subjects []
 			return nil, fmt.Errorf("there is no reference called %q", name)
 		}
 		subjects = append(subjects, func(ctx context.Context, dir string) (Result, error) {
-			elapsed, err := reference.measure(ctx, r, dir)
+			elapsed, err := reference.measure(ctx, r, dir, cfg.warm)
 			return Result{Subject: name, Elapsed: elapsed}, err
 		})
 	}

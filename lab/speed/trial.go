@@ -89,9 +89,11 @@ func (t *trial) store(ctx context.Context) error {
 // time measures the step that the trial is about.
 func (t *trial) time(ctx context.Context, step func() error) (err error) {
 	t.result.NeighbourSpeed, err = beside(ctx, t.cfg.Neighbour, t.dir, func() error {
-		before, began := t.daemonsCPU(), time.Now()
+		t.cfg.warm()
+		holders, own, began := cpuOf(t.holders), cpuOf(t.daemons), time.Now()
 		err := step()
-		t.result.Elapsed, t.result.CPU = time.Since(began), t.daemonsCPU()-before
+		t.result.Elapsed, t.result.HoldersCPU = time.Since(began), cpuOf(t.holders)-holders
+		t.result.CPU = t.result.HoldersCPU + cpuOf(t.daemons) - own
 		return err
 	})
 	_, t.result.PeakMemory = t.daemons[0].Memory()
@@ -121,8 +123,8 @@ func (t *trial) timeCommands(ctx context.Context, lines ...[]string) (string, er
 	return printed[0], nil
 }
 
-func (t *trial) daemonsCPU() (total time.Duration) {
-	for _, daemon := range slices.Concat(t.holders, t.daemons) {
+func cpuOf(daemons []*process.Process) (total time.Duration) {
+	for _, daemon := range daemons {
 		total += daemon.CPU()
 	}
 	return total

@@ -31,6 +31,7 @@ var Works = map[string]Work{
 	"late":      {References: []string{"curl"}, do: pullLate},
 	"hub":       {References: []string{"curl"}, do: pullFromHub},
 	"again":     {References: []string{"cp-stored"}, do: pullAgain},
+	"in-place":  {References: []string{"read", "read-direct"}, do: pullInPlace},
 	"step":      {References: []string{"curl"}, do: pullStep},
 	"add":       {References: []string{"cp", "sha256"}, NeedsAll: true, do: add},
 	"publish":   {References: []string{"cp", "sha256"}, NeedsAll: true, do: publish},
@@ -83,6 +84,14 @@ func pullFromHub(ctx context.Context, t *trial) error {
 // pullAgain pulls into a second folder, which cannot have links to the node's files.
 func pullAgain(ctx context.Context, t *trial) error {
 	if _, err := output(ctx, t.pull(filepath.Join(t.dir, "first"))); err != nil {
+		return err
+	}
+	return pullLate(ctx, t)
+}
+
+// pullInPlace pulls into a folder that has the files already.
+func pullInPlace(ctx context.Context, t *trial) error {
+	if _, err := output(ctx, t.pull(filepath.Join(t.dir, "pulled"))); err != nil {
 		return err
 	}
 	return pullLate(ctx, t)
