@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -38,6 +39,10 @@ type Binding struct {
 	Tentative bool `cbor:"9,keyasint,omitzero" json:"tentative,omitzero"`
 	// Place counts this binding and those of its name that were known when it was made.
 	Place int `cbor:"10,keyasint,omitzero" json:"place,omitzero"`
+	// Division says how this publish's copies are divided. Share is set only where a value stands for one share's copies, and never in
+	// the table.
+	Division Division `cbor:"11,keyasint,omitzero" json:"division,omitempty"`
+	Share    int      `cbor:"12,keyasint,omitzero" json:"share,omitzero"`
 	// Attempt is set in a proposal only. Its keepers hold the files until the voters have agreed not to bind this attempt.
 	Attempt uint64 `cbor:"30,keyasint,omitzero" json:"attempt,omitzero"`
 }
@@ -219,13 +224,29 @@ func (r *SearchReply) valid() bool {
 type PlaceCopy struct {
 	Key uint64 `cbor:"1,keyasint"`
 	// Beside has the other copy, and Except have been asked already.
-	Beside Keeper `cbor:"2,keyasint"`
-	Except []Addr `cbor:"3,keyasint,omitempty"`
+	Beside Keeper     `cbor:"2,keyasint"`
+	Except []Addr     `cbor:"3,keyasint,omitempty"`
+	Hints  PlaceHints `cbor:"4,keyasint,omitzero"`
+}
+
+// PlaceHints say which machines would have a new release soonest. They only choose among machines that are equally safe.
+type PlaceHints struct {
+	// Slow have lately been slower than another machine, and Begun are taking the files already.
+	Slow  []Addr `cbor:"1,keyasint,omitempty"`
+	Begun []Addr `cbor:"2,keyasint,omitempty"`
+	// Previous is the key of the name's latest binding, against which the files may come as deltas. Size is that of the new files.
+	Previous uint64 `cbor:"3,keyasint,omitzero"`
+	Size     int64  `cbor:"4,keyasint,omitzero"`
+	// Share is set, in place of those, for a share of a release with a name. The shares of one name take turns at the machines.
+	Share int    `cbor:"5,keyasint,omitzero"`
+	Name  string `cbor:"6,keyasint,omitzero"`
 }
 
 func (*PlaceCopy) returns(PlaceReply) {}
 
-func (r *PlaceCopy) valid() bool { return r.Beside.valid() }
+func (r *PlaceCopy) valid() bool {
+	return r.Beside.valid() && r.Hints.Share >= 0 && r.Hints.Share <= MaxShares
+}
 
 // PlaceReply answers a PlaceCopy.
 type PlaceReply struct {
@@ -244,14 +265,14 @@ func (r *PlaceReply) valid() bool {
 	return all(r.Keepers, Keeper.valid) && all(r.Candidates, Keeper.valid) && unsetOrValid(r.Apart) && validSites(r.Unanswered)
 }
 
-// FindKeepers asks a coordinator which lasting machines have promised a whole copy of the binding with a key.
+// FindKeepers asks a coordinator which lasting machines have promised a whole copy of the binding with a key, or of one of its shares.
 type FindKeepers struct {
 	Key uint64 `cbor:"1,keyasint"`
 }
 
 func (*FindKeepers) returns(KeeperList) {}
 
-// KeeperList answers a FindKeepers.
+// KeeperList answers a FindKeepers. It has a keeper once for each such copy, which is the only one in its Copies.
 type KeeperList struct {
 	Keepers []Keeper `cbor:"1,keyasint,omitempty"`
 }
@@ -269,7 +290,7 @@ type KeepCopy struct {
 	HashedWithin time.Duration `cbor:"3,keyasint,omitzero"`
 	// Withdrawn says that the proposal will not be bound after all.
 	Withdrawn bool `cbor:"4,keyasint,omitzero"`
-	// Measure asks for the reply's Percent.
+	// Measure asks for the reply's Held.
 	Measure bool `cbor:"5,keyasint,omitzero"`
 	// Site is that of a proposal's publisher.
 	Site string `cbor:"6,keyasint,omitzero"`
@@ -284,8 +305,8 @@ func (r *KeepCopy) valid() bool {
 // KeepReply answers a KeepCopy.
 type KeepReply struct {
 	Copy CopyState `cbor:"1,keyasint,omitzero"`
-	// Percent is how much of the files the keeper has.
-	Percent int64 `cbor:"2,keyasint,omitzero"`
+	// Held is how many bytes of the files the keeper has.
+	Held int64 `cbor:"2,keyasint,omitzero"`
 	// Crowded is set if the keeper holds room for another publish, which may yet fail.
 	Crowded bool `cbor:"3,keyasint,omitzero"`
 }
@@ -348,7 +369,8 @@ const maxNameCount = 1 << 62
 // Valid reports whether a binding from another node is within range.
 func (b Binding) Valid() bool {
 	_, err := source.ParsePublished(b.String())
-	return err == nil && !b.ID.IsZero() && b.Sequence < maxNameCount && b.Generation < maxNameCount && len(b.File) <= MaxFileName
+	divided := b.Division.valid() && (b.Share == 0 || slices.Contains(b.Division.Shares(), b.Share))
+	return err == nil && divided && !b.ID.IsZero() && b.Sequence < maxNameCount && b.Generation < maxNameCount && len(b.File) <= MaxFileName
 }
 
 func (n Namespace) valid() bool { return source.CheckNamespace(n.Name) == nil && n.Age >= 0 }

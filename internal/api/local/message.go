@@ -112,6 +112,8 @@ type resolveRequest struct {
 	Token  string        `json:"token,omitempty"`
 	// Begun is as in [Client.Resume].
 	Begun source.Key `json:"begun,omitzero"`
+	// FilesApart is set if the caller understands FilesLength.
+	FilesApart bool `json:"files_apart,omitempty"`
 }
 
 type addRequest struct {
@@ -133,6 +135,7 @@ type reply struct {
 	Report       *inventory.Report `json:"report,omitempty"`
 	Waiting      string            `json:"waiting,omitempty"`
 	Resolved     *Resolved         `json:"resolved,omitempty"`
+	FilesLength  int               `json:"files_length,omitempty"` // comes with Resolved, if so many bytes follow that have its files
 	Progress     *status.File      `json:"progress,omitempty"`
 	Sealed       *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
 	Bundle       *bundleReply      `json:"bundle,omitempty"` // may be followed by its files' bytes
@@ -198,6 +201,8 @@ type Addition struct {
 	// Watched is set by the client if it will answer AskUntouched, and Untouched by the server, for the node.
 	Watched   bool        `json:"watched,omitempty"`
 	Untouched func() bool `json:"-"`
+	// Frozen is set by a client that knows that nothing writes to the file.
+	Frozen bool `json:"-"`
 	// File is open throughout. If it is nil, Open is called each time that the node reads the file, and its caller closes that.
 	File *os.File                 `json:"-"`
 	Open func() (*os.File, error) `json:"-"`
