@@ -169,3 +169,5 @@ func (h *strictHost) Remember(record membership.Record) bool {
 	h.roster = record
 	return !h.slowDisk
 }
+
+func (*strictHost) TakesManyWriters(source.Key) bool { return false }

@@ -51,9 +51,11 @@ type File struct {
 	// These change with data. Allocated is the disk space that it had before this process wrote to it.
 	allocated int64
 	huge      *vfs.HugePages
-	created   bool                      // it began empty when the file was opened, so there is no spare
-	direct    bool                      // it may be written past the page cache
-	lastRead  atomic.Pointer[time.Time] // by ReadAt
+	created   bool // it began empty when the file was opened, so there is no spare
+	direct    bool // it may be written past the page cache
+	// manyWriters is set if the last write did not take the kernel's lock on the file, or the first is not expected to.
+	manyWriters atomic.Bool
+	lastRead    atomic.Pointer[time.Time] // by ReadAt
 
 	// frozen is set while data has the sealed name, and must not be written. It changes with changing and mu held.
 	frozen bool

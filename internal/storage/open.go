@@ -276,6 +276,7 @@ func (f *File) create() error {
 	}
 	f.allocate()
 	f.useHugePages()
+	f.manyWriters.Store(f.direct || f.huge.InUse())
 	return nil
 }
 

@@ -155,12 +155,17 @@ func (w *Writer) writeAt(p []byte, offset int64) error {
 	if w.file.huge.Prepare(offset) {
 		w.file.countUnwritten()
 	}
-	if w.file.huge.Write(p, offset) {
+	mapped := w.file.huge.Write(p, offset)
+	if w.file.manyWriters.Store(mapped || w.direct); mapped {
 		return nil
 	}
 	_, err := w.destination().WriteAt(p, offset)
 	return vfs.Problem(err)
 }
+
+// TakesManyWriters reports whether pieces can be written at the same moment: through a mapping, or past the page cache. It never
+// waits for the disk.
+func (f *File) TakesManyWriters() bool { return f.manyWriters.Load() }
 
 // own takes the piece over on the first call, and later checks that w still has
 // it. A writer never regains a piece, so an owner's bytes on disk are exactly the bytes that it hashed: a write of the

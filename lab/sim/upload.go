@@ -101,3 +101,6 @@ func (p *process) arrive(l *link, u *upload) {
 
 // AcceptCoded does nothing, since simulated pieces have no content to code.
 func (*process) AcceptCoded(wire.Link, source.Key) {}
+
+// TakesManyWriters implements swarm.Host.
+func (*process) TakesManyWriters(source.Key) bool { return false }

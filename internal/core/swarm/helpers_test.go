@@ -16,6 +16,8 @@ const deadAfter = time.Minute
 
 // rig is one node's swarm for one wanted file, with a host that records.
 type rig struct {
+	manyWriters bool
+
 	*Swarm
 	wiretest.Dialer
 	key                source.Key
@@ -43,6 +45,8 @@ func (r *rig) Upload(to wire.Link, piece wire.Piece) {
 }
 
 func (r *rig) CancelUpload(to wire.Link, _ uint32) { to.(*wiretest.Link).Unsent = 0 }
+func (r *rig) TakesManyWriters(source.Key) bool    { return r.manyWriters }
+
 func (r *rig) Begun(_ source.Key, piece int) int64 { return r.begun[piece] }
 func (r *rig) Recheck(_ source.Key, piece int)     { r.rechecks = append(r.rechecks, piece) }
 func (r *rig) Adopt(source.Key, []manifest.Hash)   { r.adopted++ }

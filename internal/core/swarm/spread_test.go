@@ -10,8 +10,13 @@ import (
 
 func TestOnlyAFastDownloadTakesSeveralWholeFilesAtOnce(t *testing.T) {
 	const pieces = 100
-	for intake, want := range map[float64]int{250e6: 1, 1.25e9: 2, 3e9: 5} {
-		r := newRig(pieces, 0, 1)
+	for _, c := range []struct {
+		intake      float64
+		manyWriters bool
+		want        int
+	}{{250e6, false, 1}, {1.25e9, false, 2}, {3e9, false, 5}, {3e9, true, 1}, {10e9, true, 3}} {
+		r, intake, want := newRig(pieces, 0, 1), c.intake, c.want
+		r.manyWriters = c.manyWriters
 		link := r.meet(0, r.run(0, pieces))
 		for i := range 7 {
 			r.key = wiretest.Key(2+i, pieces)

@@ -45,6 +45,8 @@ type Host interface {
 	Adopt(key source.Key, layer []manifest.Hash)
 	// Recheck hashes a piece again. A Load follows if anything was dropped.
 	Recheck(key source.Key, piece int)
+	// TakesManyWriters reports whether many pieces can be written to a loaded file at the same moment.
+	TakesManyWriters(key source.Key) bool
 }
 
 // Config is what a swarm needs from its node.

@@ -31,7 +31,9 @@ const (
 	// one core that serves each of its ends.
 	coreRate = 150e6
 	// fileRate, in bytes a second, is what one file easily takes. The kernel lets one write into it at a time.
-	fileRate = 700e6
+	// sharedFileRate is the same for a file that takes many writers.
+	fileRate       = 700e6
+	sharedFileRate = 4e9
 	// maxConnections bounds the links that are opened for the sake of more cores. About 30 fill 100 Gbit/s.
 	// maxNewConnections bounds those that are opened at once beside each link that is working.
 	maxConnections    = 40

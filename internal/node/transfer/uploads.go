@@ -81,3 +81,8 @@ func (uploads) CancelUpload(to wire.Link, request uint32) { transport.Cancel(to,
 func (u uploads) SendLayer(to wire.Link, key source.Key) {
 	to.Send(&wire.Layer{Key: key, Hashes: u.openFiles.slots[key].file.Layer()})
 }
+
+// TakesManyWriters implements swarm.Host.
+func (u uploads) TakesManyWriters(key source.Key) bool {
+	return u.openFiles.slots[key].file.TakesManyWriters()
+}
