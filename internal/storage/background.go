@@ -35,7 +35,7 @@ func (f *File) follow() {
 var errOvertaken = errors.New("the frontier has moved")
 
 // relink hashes the held pieces at the frontier from the true state, so that the frontier can pass them. A large file waits
-// for this one hash, so another core does the reading.
+// for this one hash, so it reads huge pages where they lie, and leaves any other reading to another core.
 func (f *File) relink() error {
 	f.mu.Lock()
 	piece, start, drops := f.table.frontier, f.table.state, f.drops
@@ -44,6 +44,16 @@ func (f *File) relink() error {
 		end++
 	}
 	f.mu.Unlock()
+	for ; piece < end && f.Err() == nil; piece++ {
+		l := manifest.NewLinker(f.layout, start)
+		if !f.linkInPlace(l, piece) {
+			break
+		} else if !f.cross(piece, start, l, drops) {
+			signal(f.stalled)
+			return nil
+		}
+		start = l.End(piece)
+	}
 	if end == piece {
 		return nil
 	}
@@ -67,6 +77,25 @@ func (f *File) relink() error {
 		return nil
 	}
 	return err
+}
+
+// linkInPlace passes a piece to a linker with no copy, and reports whether it could. If not, the linker is spoilt.
+func (f *File) linkInPlace(l *manifest.Linker, piece int) bool {
+	f.swapping.RLock()
+	huge := f.huge
+	f.swapping.RUnlock()
+	link := func(chunk []byte) bool {
+		_, _ = l.Write(chunk)
+		return true
+	}
+	end := f.layout.Offset(piece) + f.layout.Length(piece)
+	for offset := f.layout.Offset(piece); offset < end; offset += f.layout.ChunkLength() {
+		if !huge.Use(offset, min(f.layout.ChunkLength(), end-offset), link) {
+			return false
+		}
+	}
+	f.noteWork()
+	return true
 }
 
 // cross gives the piece at the frontier its true link, unless any piece has been dropped since drops were counted. It reports

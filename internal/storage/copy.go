@@ -34,7 +34,7 @@ func Copy(ctx context.Context, dst *os.File, src io.ReaderAt, size int64) error 
 				n, _ := src.ReadAt(room, offset)
 				return n == len(room)
 			}
-			if huge.Prepare(offset); huge.Fill(offset, length, read) {
+			if huge.Prepare(offset); huge.Use(offset, length, read) {
 				noteProgress(ctx)
 			} else if err := copyRange(ctx, dst, src, offset, length); err != nil {
 				return err

@@ -7,7 +7,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// minFreeForHuge is the room that a store must have to spare to use huge pages. Up to 64 MiB of them count twice while they
+// minFreeForHuge is the room that a store must have to spare to use huge pages. Up to 256 MiB of them count twice while they
 // are being made, which must not cost a small store a file.
 const minFreeForHuge = 1 << 30
 

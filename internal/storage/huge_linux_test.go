@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -116,5 +119,39 @@ func TestACheckInPlaceFindsEveryChange(t *testing.T) {
 	check(t, other.Truncate(s.layout.Offset(24))) // Reading the view beyond that is a fault.
 	if got := failing(f.data); len(got) != 2+s.layout.Pieces()-24 {
 		t.Errorf("after the file was cut at piece 24, pieces %v failed", got)
+	}
+}
+
+func TestAFileThatIsCutShortAmongItsWritersIsNeverSealed(t *testing.T) {
+	s := newSample(24 << 20)
+	f := openHuge(t, s)
+	last := s.layout.Pieces() - 1
+	for piece := last; piece > 40; piece-- { // The whole-file hash will have to read these.
+		s.write(t, f, piece)
+	}
+	check(t, os.Truncate(f.store.path(s.key, partSuffix), s.layout.Offset(3)+5))
+	for piece := 1; piece <= 40; piece++ {
+		check(t, put(f, piece, nil, s.piece(piece)))
+	}
+	if _, err := f.Seal(t.Context()); !errors.Is(err, ErrChanged) {
+		t.Errorf("sealing gave %v", err)
+	}
+	if ok, err := f.Verify(t.Context()); ok || err != nil {
+		t.Fatalf("a check finds it sound: %v (%v)", ok, err)
+	}
+	s.finish(t, f)
+}
+
+func TestACopyIntoHugePagesHasEveryByteOrFails(t *testing.T) {
+	s := newSample(2*stripeLength + 3<<20 + 1001)
+	copied, err := os.Create(filepath.Join(dirInMemory(t), "copy"))
+	check(t, err)
+	defer copied.Close()
+	check(t, Copy(t.Context(), copied, bytes.NewReader(s.data), s.key.Size))
+	if got, err := os.ReadFile(copied.Name()); err != nil || !bytes.Equal(got, s.data) {
+		t.Errorf("the copy differs (%v)", err)
+	}
+	if err := Copy(t.Context(), copied, bytes.NewReader(s.data[:stripeLength+5]), s.key.Size); !errors.Is(err, io.EOF) {
+		t.Errorf("copying too few bytes gave %v", err)
 	}
 }

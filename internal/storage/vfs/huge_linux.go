@@ -16,7 +16,8 @@ const (
 	// hugeRun is how much of a file gets huge pages at a time. Each time the kernel waits for all other cores.
 	hugeRun = 4 * hugePage
 	// maxCollapsing bounds the bytes that are being moved at once, since they count as the process's memory meanwhile.
-	maxCollapsing = 64 << 20
+	// It is about a run for each link of a fast download. A writer that gets no turn holds the others up in the kernel.
+	maxCollapsing = 256 << 20
 )
 
 // All files of the process share these.
@@ -93,12 +94,13 @@ func (h *HugePages) Prepare(offset int64) (grown bool) {
 // Write follows Prepare. It copies p into the file's pages, and reports whether it could. If not, the caller must write all
 // of p in the usual way, which also names any error. Many goroutines can copy at once, where the kernel lets only one write.
 func (h *HugePages) Write(p []byte, offset int64) bool {
-	return h.Fill(offset, int64(len(p)), func(room []byte) bool { return copy(room, p) == len(p) })
+	return h.Use(offset, int64(len(p)), func(room []byte) bool { return copy(room, p) == len(p) })
 }
 
-// Fill is Write for a caller that puts the bytes in their room itself. It must not keep the room, and may be stopped halfway.
-func (h *HugePages) Fill(offset, length int64, fill func(room []byte) bool) bool {
-	return h != nil && h.runs[offset/hugeRun].huge.Load() && h.use(offset, length, fill)
+// Use has do read or write some bytes of the file where they lie, and returns what it says. It returns false if they are not
+// in huge pages, or the file has lost them. Do must not keep them, and may be stopped halfway.
+func (h *HugePages) Use(offset, length int64, do func([]byte) bool) bool {
+	return h != nil && h.runs[offset/hugeRun].huge.Load() && h.use(offset, length, do)
 }
 
 // collapse moves a run to huge pages, and fills its holes. EAGAIN says nothing about other runs.

@@ -119,8 +119,8 @@ func (*HugePages) Prepare(int64) (grown bool) { return false }
 // Write does nothing here.
 func (*HugePages) Write([]byte, int64) bool { return false }
 
-// Fill does nothing here.
-func (*HugePages) Fill(_, _ int64, _ func([]byte) bool) bool { return false }
+// Use does nothing here.
+func (*HugePages) Use(_, _ int64, _ func([]byte) bool) bool { return false }
 
 // View is for Linux's tmpfs.
 type View struct{}
