@@ -314,6 +314,7 @@ func (c *Coordinator) plan(now time.Time) {
 	c.coverage.Review(now, c.table.Book())
 	c.table.Book().SetReturning(c.roster.Returning(now))
 	situation := lease.Situation{Blocked: c.roster.Blocked(now), Succession: []wire.Addr{c.cfg.Self}, ListingShared: c.lookups.Shared()}
+	situation.ReportInterval = c.roster.Interval()
 	for _, m := range successors {
 		situation.Succession = append(situation.Succession, m.Addr)
 	}

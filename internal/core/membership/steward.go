@@ -30,6 +30,9 @@ type stewardship struct {
 // large reports whether only some of the members are stewards.
 func (r *Roster) large() bool { return r.abridged || len(r.members) > r.cfg.head() }
 
+// Interval returns how often the members report that are no stewards.
+func (r *Roster) Interval() time.Duration { return r.interval() }
+
 // Large reports whether the site has members that are no stewards.
 func (r *Roster) Large() bool { return r.large() }
 

@@ -26,8 +26,8 @@ const (
 type fetchers struct {
 	records map[*availability.Member]*fetcher
 	racks   map[string]*fetcher // those that have been deprioritised as a whole
-	// laggards are those that lag although their uplinks are not slow, as of this round, in no order.
-	laggards []*availability.Member
+	// laggards are those that lag although their uplinks are not slow, as of this round.
+	laggards map[*availability.Member]bool
 	// spread is how long a fetched run usually takes to reach a second member, and exit to reach a second rack.
 	spread, exit time.Duration
 }
@@ -84,18 +84,21 @@ func (fs *fetchers) lags(now time.Time, m *availability.Member) bool {
 }
 
 func (fs *fetchers) findLaggards(now time.Time) {
-	fs.laggards = nil
+	fs.laggards = map[*availability.Member]bool{}
 	for m, record := range fs.records {
 		if now.Before(record.lagging) && !slow(m) && fs.lags(now, m) {
-			fs.laggards = append(fs.laggards, m)
+			fs.laggards[m] = true
 		}
 	}
 }
 
-// laggingHolders returns a new list of a file's holdings whose members lag.
+// laggingHolders returns a new list of a file's holdings whose members lag, in no order.
 func (fs *fetchers) laggingHolders(f *availability.File) []*availability.Holding {
 	holdings := slices.Clone(f.SlowHolders())
-	for _, m := range fs.laggards {
+	if len(f.Holdings) < len(fs.laggards) {
+		return append(holdings, slices.DeleteFunc(slices.Clone(f.Holdings), func(h *availability.Holding) bool { return !fs.laggards[h.Member] })...)
+	}
+	for m := range fs.laggards {
 		if h := m.Holding(f.Key); h != nil {
 			holdings = append(holdings, h)
 		}

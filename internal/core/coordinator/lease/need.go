@@ -104,7 +104,7 @@ func (p *plan) assess(f *availability.File) *need {
 	n.lacking = f.All().Difference(n.tally.Once)
 	n.lacking.InPlaceDifference(coming)
 	n.exposed = f.Bytes(f.AtRisk().Union(p.leased(f, (*lease).fetches)))
-	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers))
+	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers, p.ReportInterval))
 	// There is no need to wait and see whether weak askers pass a piece on, if a helper is known to do better.
 	if !n.relieved.IsZero() && n.anyProven {
 		n.unreplicatedPieces.InPlaceUnion(n.budget.Permitted(f.AtRisk().Intersection(f.Lacked())))

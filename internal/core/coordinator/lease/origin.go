@@ -47,7 +47,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 			return
 		}
 		q, o := p.bestOffer(queues, load >= slots)
-		if o == nil || load >= 2*slots || !p.throttle(o) {
+		if o == nil || load >= slots+uplink.MinSlots || !p.throttle(o) {
 			if load < slots {
 				route.Underfilled()
 			}

@@ -27,6 +27,8 @@ type Situation struct {
 	AllPresent bool
 	// Unheard are the silent members that have never reported to this coordinator.
 	Unheard []wire.Addr
+	// ReportInterval is how often most members report.
+	ReportInterval time.Duration
 	// ListingShared is when several members were last given one listing.
 	ListingShared time.Time
 	// Succession are the coordinator, and then its successors.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -81,8 +82,12 @@ func (t *turns) expire(over func(release uint64) bool) {
 	maps.DeleteFunc(t.served, func(release uint64, _ int64) bool { return over(release) })
 }
 
+// briefLease is as short as a lease need be for its own release's sake.
+const briefLease = 250 * time.Millisecond
+
 // unleased returns about how much of a release no lease is bringing yet. Its leases shorten by that, even while other releases
-// keep the link full. Otherwise it would wait for a long last one that has only a slot's share of the link.
+// keep the link full. Otherwise it would wait for a long last one that has only a slot's share of the link. But a
+// fraction of a second is no wait, and a fast link would need thousands of such leases a second.
 func (p *plan) unleased(release uint64) int64 {
 	left, wanted := p.remaining[release]
 	if !wanted {
@@ -93,5 +98,7 @@ func (p *plan) unleased(release uint64) int64 {
 			left -= l.Bytes() / 2 // About half has come, and is not in the sum.
 		}
 	}
-	return min(max(left, 0), p.lacking)
+	route := p.origin.routeOf(release)
+	brief := int64(2 * float64(route.Slots()) * route.Rate() * briefLease.Seconds())
+	return min(max(left, brief), p.lacking)
 }

@@ -49,10 +49,13 @@ func (h *unreplicated) follow(now time.Time, l *lease) {
 }
 
 // review returns a new set of the pieces that are not spreading, and deprioritises the members that fetched them.
-func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
+// The members report once in each interval, so in a large site the second copy of a file that few want is heard of late.
+func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers, interval time.Duration) *bitset.BitSet {
+	const enough = 8 // askers, of which one reports soon
 	unreplicatedPieces := f.None()
 	tally := f.Tally()
-	patience := max(time.Second, 4*fs.spread)
+	least := max(time.Second, 2*interval*enough/time.Duration(max(enough, len(tally.Wanters))))
+	patience := max(least, 4*fs.spread)
 	h.lone = slices.DeleteFunc(h.lone, func(r loneRun) bool {
 		own := r.by.Holding(f.Key)
 		other := func(h *availability.Holding) bool { return h != own }
@@ -76,7 +79,7 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers)
 		}
 		return false
 	})
-	unreplicatedPieces.InPlaceUnion(h.reviewRacks(now, f, fs))
+	unreplicatedPieces.InPlaceUnion(h.reviewRacks(now, f, fs, least))
 	// A second copy is no help if it is on a member as slow as the first.
 	h.linger(now, patience, heldOnlyBy(f, slices.DeleteFunc(fs.laggingHolders(f), sharesAsSet)))
 	if now.Sub(h.since) > patience {
@@ -87,9 +90,9 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers)
 
 // reviewRacks returns a new set of the pieces that spread in their fetcher's rack but do not leave it, and deprioritises
 // those racks. Their outgoing links are too thin for their part of the leases.
-func (h *unreplicated) reviewRacks(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
+func (h *unreplicated) reviewRacks(now time.Time, f *availability.File, fs *fetchers, least time.Duration) *bitset.BitSet {
 	stuck := f.None()
-	patience := max(time.Second, 4*fs.exit)
+	patience := max(least, 4*fs.exit)
 	h.confined = slices.DeleteFunc(h.confined, func(r loneRun) bool {
 		own := r.by.Holding(f.Key)
 		if own == nil || own.Rack() == nil || len(own.Rack().Holdings) == len(f.Holdings) {

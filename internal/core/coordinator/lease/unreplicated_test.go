@@ -24,7 +24,7 @@ func TestARunIsUnreplicatedOnlyOnceSomebodyHasGotAsFar(t *testing.T) {
 		var h unreplicated
 		h.follow(began, &lease{Lease: wire.Lease{Key: key, First: first, Count: count}, to: fetcher})
 		now, fs := began.Add(time.Minute), newFetchers()
-		if unreplicatedPieces := h.review(now, c.File(key), &fs); unreplicatedPieces.Any() != want || fs.deprioritised(now, fetcher) != want {
+		if unreplicatedPieces := h.review(now, c.File(key), &fs, 0); unreplicatedPieces.Any() != want || fs.deprioritised(now, fetcher) != want {
 			t.Errorf("with the other member at piece %d, %v are unreplicated", reached, unreplicatedPieces)
 		}
 	}
