@@ -35,3 +35,8 @@ func TestANewSiteSurvivesTheLossOfOneOfTwoSeeds(t *testing.T) {
 		}
 	}
 }
+
+// The cut comes before any machine has acknowledged the first coordinator's term, so each side takes the other's newcomers for lost.
+func TestASiteThatIsCutAsItIsFoundedReplacesNobody(t *testing.T) {
+	wantNone(t, sim.Run(sim.DrawAmnesia(25), nil).Err)
+}

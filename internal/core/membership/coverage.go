@@ -29,6 +29,8 @@ type Coverage struct {
 	// latest is the latest term that the coordinator knows of, and foreign is the latest that it did not open itself.
 	latest, foreign uint64
 	stage           termStage
+	// everAcknowledged is set once a quorum has acknowledged any term of this coordinator's.
+	everAcknowledged bool
 	// covered is the latest term whose leases the budget is known to account for.
 	covered uint64
 	basis   basis
@@ -201,7 +203,7 @@ func (c *Coverage) countAcknowledgements() {
 	}
 	acknowledges := func(m *Entry) bool { return c.reported[m.Addr] == c.latest }
 	if c.roster.memos.acknowledged.of(c.roster, func() bool { return c.roster.hasQuorum(acknowledges) }) {
-		c.stage = termAcknowledged
+		c.stage, c.everAcknowledged = termAcknowledged, true
 		c.roster.authority = incumbent
 	}
 }

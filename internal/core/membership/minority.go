@@ -119,7 +119,7 @@ func (r *Roster) patience(now time.Time) (_ patience, goesOn bool) {
 	switch {
 	case !g.agreed || r.edition.Number == 0:
 		return patience{}, false
-	case g.newcomers > 0 && 2*(g.voters+g.newcomers-g.newVoters) > size.Voters:
+	case g.newcomers > 0 && !r.unfounded() && 2*(g.voters+g.newcomers-g.newVoters) > size.Voters:
 		return patience{grace, grace, "--restart-grace"}, true
 	case 2*g.lasting > size.Voters:
 		return patience{min(cfg.DeadAfter, cfg.GiveUpAfter), grace, "--dead-after"}, true
@@ -129,6 +129,10 @@ func (r *Roster) patience(now time.Time) (_ patience, goesOn bool) {
 		return patience{}, false
 	}
 }
+
+// unfounded reports whether the site's first roster is this coordinator's own, and no quorum has yet been heard to know of it. The
+// machines that started together are then all newcomers, on every side of a cut, and replace nobody.
+func (r *Roster) unfounded() bool { return r.edition.foreign == 0 && !r.coverage.everAcknowledged }
 
 // outwaited reports whether a missing member has been waited for long enough.
 func (r *Roster) outwaited(now time.Time, m *Entry, wait patience) bool {
@@ -154,7 +158,8 @@ func (r *Roster) reviewMinority(now time.Time) {
 		s.regathered = s.returned
 	}
 	s.wait = wait.silent
-	if now.Sub(s.regathered) < r.settleTime() || now.Sub(s.reached) < lateJoin || !r.hasListened(now) || !r.leaving.IsZero() {
+	gathered := now.Sub(s.regathered)+r.headStart(s.regathered) >= r.settleTime() && r.hasListened(now.Add(r.headStart(r.awake)))
+	if !gathered || now.Sub(s.reached) < lateJoin || !r.leaving.IsZero() {
 		return
 	}
 	if !goesOn || r.abridged && !r.unnamedQuietFor(now, wait.silent) {
@@ -193,6 +198,15 @@ func (r *Roster) stillLosing(now time.Time, wait patience) bool {
 
 // hasListened reports whether the members that are in reach have had time to answer since the coordinator's last long pause.
 func (r *Roster) hasListened(now time.Time) bool { return now.Sub(r.awake) > r.gatherTime() }
+
+// headStart returns how much of a wait for the members, from some time on, had passed before it. If that is when this coordinator
+// took over, they were already missing the last one.
+func (r *Roster) headStart(from time.Time) time.Duration {
+	if !from.Equal(r.began) {
+		return 0
+	}
+	return min(r.minority.searched, r.gatherTime()-replyTimeout(len(r.members)))
+}
 
 // gatherTime is how long a member takes to miss its coordinator or its leader, and to find the next.
 func (r *Roster) gatherTime() time.Duration {
