@@ -89,7 +89,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return n.names.PublishPart(ctx, target, part, shards, nil, waiting)
 	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
-	in, err := n.importFiles(ctx, files, folder, importManner{readBackLater: true, show: func(percent int64) {
+	in, err := n.importFiles(ctx, files, folder, importManner{publishes: target, part: part, show: func(percent int64) {
 		waiting(n.names.WithTrouble(fmt.Sprintf("the node is %d%% through storing and hashing the files", percent)))
 	}})
 	defer in.Release()
@@ -110,7 +110,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return confirm()
 	}
 	if part == (source.Part{}) {
-		return n.publishWhile(ctx, names.Draft{Target: target, ID: in.id, Files: in.listing.Files}, check, waiting)
+		return n.publishWhile(ctx, names.Draft{Target: target, ID: in.id, Files: in.listing.Files, Begun: in.headStart.begun}, check, waiting)
 	}
 	if err := check(ctx); err != nil {
 		return names.Outcome{}, err
@@ -211,9 +211,27 @@ func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.
 }
 
 // FetchCopy implements names.Host. It is an ordinary pull from peers, which delivers nothing.
-func (n namesHost) FetchCopy(ctx context.Context, files []source.Entry, progress func(status.File), sealed keep.Sealed) error {
-	defer n.closeUntilBound(files)()
-	return n.Fetch(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now()}, files, "", progress, sealed)
+func (n namesHost) FetchCopy(ctx context.Context, listed, files []source.Entry, progress func(status.File), sealed keep.Sealed) error {
+	listing := source.Listing{Files: listed, Taken: time.Now()}
+	unbound := !n.isBound(listing)
+	if unbound {
+		n.listings.ExpectImported(source.Keys(files))
+	}
+	err := n.fetch(ctx, source.Target{}, listing, files, manner{unlisted: unbound}, "", progress, sealed)
+	if n.isBound(listing) {
+		n.listings.OpenImported(source.Keys(files))
+	}
+	return err
+}
+
+// Promised implements names.Host.
+func (n namesHost) Promised(ctx context.Context, listed, files []source.Entry) {
+	n.listings.NotePublished(ctx, source.Listing{Files: listed, Taken: time.Now()}, files)
+}
+
+// AwaitDrafts implements names.Host.
+func (n namesHost) AwaitDrafts(ctx context.Context, name, tag string) {
+	n.drafts.AwaitHandover(ctx, name, tag)
 }
 
 // everySecond calls f on another goroutine, until stop has returned.
@@ -233,23 +251,14 @@ func everySecond(f func()) (stop func()) {
 
 // Held implements names.Host.
 func (n namesHost) Held(files []source.Entry) (bytes int64) {
-	var unsealed []source.Key
 	for _, e := range files {
-		if record, stored := n.store.Record(e.Key); record.Sealed {
+		if n.store.IsSealed(e.Key) {
 			bytes += e.Key.Size
-		} else if stored {
-			unsealed = append(unsealed, e.Key)
+		} else if file := n.transfer.Loaded(e.Key); file != nil {
+			bytes += min(int64(file.Held().Count())*e.Key.Layout().PieceLength, e.Key.Size)
 		}
 	}
-	var partial int64
-	if n.loop.Call(func() {
-		for _, key := range unsealed {
-			partial += n.transfer.Progress(key).Held
-		}
-	}) != nil {
-		return bytes
-	}
-	return bytes + partial
+	return bytes
 }
 
 // Has implements names.Host.

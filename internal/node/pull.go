@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -75,6 +76,8 @@ type manner struct {
 	delivery bool
 	// stock is set if nobody is given the files, which then need no check from the disk.
 	stock bool
+	// unlisted is as in [listings.Permit].
+	unlisted bool
 	// bundled is set for DeliverBundled.
 	bundled func(Bundle) error
 }
@@ -85,6 +88,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	sealed, bundled, end := n.meterPull(len(entries), sealed, how.bundled)
 	defer func() { end(err) }()
 	permit := n.listings.NewPermit(target, listing, token)
+	permit.Unlisted = how.unlisted
 	allowed, err := permit.Begin(ctx, func(reason string) {
 		for _, e := range entries[:min(len(entries), 1)] {
 			update(status.File{Path: e.Path, Key: e.Key, Waiting: reason})
@@ -129,11 +133,13 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 	asked, saveChosen := time.Now(), func() { p.permit.SaveChosen(ctx, entries) }
 	rest := entries
 	if len(fit) == 0 && len(entries) >= pack.MinFiles { // A pack would not pass through a store that is short of room.
-		saveChosen()
-		saveChosen = func() {}
-		if rest, err = p.takeInBulk(ctx, entries); err != nil {
+		var saving sync.WaitGroup
+		saving.Go(saveChosen)
+		rest, err = p.takeInBulk(ctx, entries)
+		if saving.Wait(); err != nil {
 			return err
 		}
+		saveChosen = func() {}
 	}
 	p.queue = newFileQueue(rest, fit, p.isStored)
 	if err := p.gather(ctx, rest); err != nil {

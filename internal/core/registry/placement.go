@@ -2,7 +2,9 @@ package registry
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -12,6 +14,8 @@ const (
 	Copies = 2
 	// maxKeepers bounds the machines that are told to keep a release, if one after another makes no progress.
 	maxKeepers = 2 * Copies
+	// maxLead is by how many releases a machine may keep more than the emptiest, and still be preferred for having the previous one.
+	maxLead = 8
 )
 
 // CopyIndex is what the nodes that answer have said of their copies, at one moment.
@@ -90,7 +94,13 @@ func (c *CopyIndex) Having(key uint64, states ...wire.CopyState) (nodes []wire.K
 }
 
 // Candidates returns the lasting machines that could keep a copy of a binding beside first, the best one first.
-func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) (nodes []wire.Keeper) {
+func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
+	return c.CandidatesBy(key, first, wire.PlaceHints{})
+}
+
+// CandidatesBy is Candidates for a release that a publisher is waiting for.
+func (c *CopyIndex) CandidatesBy(key uint64, first wire.Keeper, hints wire.PlaceHints) (nodes []wire.Keeper) {
+	bases, turns := c.bases(first, hints), c.turns(first.Site, hints)
 	states := map[wire.Addr]wire.CopyState{}
 	for _, h := range c.copies[key] {
 		if _, said := states[h.Addr]; !said || h.state != wire.CopyCached {
@@ -103,6 +113,8 @@ func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) (nodes []wire.Keep
 			ranked = append(ranked, candidate{
 				Keeper: node, failed: state == wire.CopyRefused || state == wire.CopyStalled,
 				farSite: node.Site != first.Site, sameRack: SameRack(node, first),
+				slow: slices.Contains(hints.Slow, node.Addr), begun: slices.Contains(hints.Begun, node.Addr), hasBase: bases[node.Addr],
+				turn:  turns[node.Addr],
 				state: state, busy: c.busy[node.Addr], draw: hash(key, node.Addr),
 			})
 		}
@@ -114,12 +126,50 @@ func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) (nodes []wire.Keep
 	return nodes
 }
 
+// bases returns the machines that keep the previous release, unless they keep far more than another of the site. A name whose tags
+// all stay would else fill one machine.
+func (c *CopyIndex) bases(first wire.Keeper, hints wire.PlaceHints) map[wire.Addr]bool {
+	bases, least := map[wire.Addr]bool{}, int64(math.MaxInt64)
+	for _, node := range c.nodes {
+		if node.Site == first.Site && node.Addr != first.Addr {
+			least = min(least, node.Bytes)
+		}
+	}
+	for _, node := range c.Having(hints.Previous, wire.CopyWhole, wire.CopyFilling) {
+		bases[node.Addr] = (node.Bytes-least)/maxLead < hints.Size
+	}
+	return bases
+}
+
+// turns spreads the shares of a release, which are placed at the same moment. A site's machines form a ring for each name, and each
+// share starts one machine further on. So a share also goes where it went for the last tag. It returns how far each is from that start.
+func (c *CopyIndex) turns(site string, hints wire.PlaceHints) map[wire.Addr]int {
+	if hints.Share == 0 {
+		return nil
+	}
+	type seat struct {
+		addr wire.Addr
+		draw uint64
+	}
+	var ring []seat
+	for _, node := range within(c.nodes, site) {
+		ring = append(ring, seat{node.Addr, hash(strings.ToLower(hints.Name), node.Addr)})
+	}
+	slices.SortFunc(ring, func(a, b seat) int { return cmp.Compare(a.draw, b.draw) })
+	turns := map[wire.Addr]int{}
+	for turn := range ring {
+		turns[ring[(hints.Share+turn)%len(ring)].addr] = turn
+	}
+	return turns
+}
+
 // candidate is a machine, and what ranks it.
 type candidate struct {
 	wire.Keeper
 	failed, farSite, sameRack bool
+	slow, begun, hasBase      bool
 	state                     wire.CopyState
-	busy                      int
+	turn, busy                int
 	draw                      uint64
 }
 
@@ -132,6 +182,10 @@ func (a candidate) compare(b candidate) int {
 		cmp.Compare(count(a.farSite), count(b.farSite)),           // A copy is quick within a site.
 		cmp.Compare(count(a.sameRack), count(b.sameRack)),
 		cmp.Compare(b.state, a.state),
+		cmp.Compare(count(b.begun), count(a.begun)),
+		cmp.Compare(count(a.slow), count(b.slow)),
+		cmp.Compare(a.turn, b.turn),
+		cmp.Compare(count(b.hasBase), count(a.hasBase)),
 		cmp.Compare(a.busy, b.busy),
 		cmp.Compare(a.Bytes, b.Bytes),
 		cmp.Compare(a.draw, b.draw),
