@@ -168,6 +168,7 @@ func (p *plan) chooseBy(
 	for _, l := range p.leases {
 		rackLoad[l.to.Rack]++
 	}
+	mostUnfit := p.mostUnfit(candidates)
 	var best *availability.Member
 	var bestCost [5]int
 	for i, h := range candidates {
@@ -180,8 +181,9 @@ func (p *plan) chooseBy(
 		m := h.Member
 		unfit, resting := p.fetchers.deprioritised(p.now, m), p.fetchers.resting(p.now, m)
 		untried := p.fetchers.records[m] == nil
+		excused := mostUnfit && m.Uplink.Proven
 		cost := [...]int{
-			uplink.MaxSlots*(flag(unfit || resting)+flag(p.spares(m, n, len(candidates)))) + p.uploadHandicap(m, n) +
+			uplink.MaxSlots*(flag(unfit && !excused || resting)+flag(p.spares(m, n, len(candidates)))) + flag(unfit && excused) + p.uploadHandicap(m, n) +
 				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) +
 				spotHandicap*flag(m.Spot && n.tally.Askers.Lasting > 0) + load[m],
 			2*flag(unfit) + flag(resting),
@@ -195,6 +197,17 @@ func (p *plan) chooseBy(
 		}
 	}
 	return best
+}
+
+// mostUnfit reports whether most of some candidates are deprioritised. That says more about the site, as when every port was full, than
+// about them. The ports of the few others might not fill the origin link.
+func (p *plan) mostUnfit(candidates []*availability.Holding) bool {
+	candidates = candidates[:min(len(candidates), shortlist)]
+	unfit := 0
+	for _, h := range candidates {
+		unfit += flag(p.fetchers.deprioritised(p.now, h.Member))
+	}
+	return 2*unfit > len(candidates)
 }
 
 // loads returns how many leases each member has.
