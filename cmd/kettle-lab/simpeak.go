@@ -42,7 +42,7 @@ PATTERN is a regular expression that selects rows by name.`,
 			return simulatePeaks(cmd.OutOrStdout(), rows, seeds)
 		},
 	}
-	cmd.Flags().IntVar(&nodes, "nodes", 12, "the size of the site; at most 12 machines pull")
+	cmd.Flags().IntVar(&nodes, "nodes", 12, "the size of the site; at most 12 machines pull, except where most vanish")
 	cmd.Flags().IntVar(&seeds, "seeds", 40, "how many moments to try for each row")
 	cmd.Flags().Uint64Var(&replay, "replay", 0, "narrate this seed of the first row instead")
 	return cmd

@@ -19,6 +19,8 @@ type Peak struct {
 	// spot marks all but the seeds, which then stay idle. Holders have the release from the start.
 	spot    bool
 	holders int
+	// crowd has every machine ask.
+	crowd bool
 }
 
 // Peaks returns the rows for a site of some size. Each release takes the origin link eight seconds.
@@ -45,6 +47,7 @@ func Peaks(nodes int) (rows []Peak) {
 		}
 		add("spot-fetcher", PowerOff, Peak{fault: Fault{Aim: Fetcher}, spot: true})
 		add("spot-holder", PowerOff, Peak{fault: Fault{Victims: []int{nodes - 1}}, spot: true, holders: 1})
+		add("spot-most", PowerOff, Peak{fault: Fault{Victims: numbers(max(5, nodes/5), nodes)}, spot: true, crowd: true})
 	}
 	return rows
 }
@@ -61,7 +64,9 @@ func (p Peak) Scenarios(seed uint64) (struck, healthy Scenario) {
 		site.Spot, s.Pulls = numbers(site.Seeds, p.nodes), s.Pulls[site.Seeds:]
 	}
 	d.Shuffle(len(s.Pulls), func(i, j int) { s.Pulls[i], s.Pulls[j] = s.Pulls[j], s.Pulls[i] })
-	s.Pulls = s.Pulls[:min(len(s.Pulls), askers)]
+	if !p.crowd {
+		s.Pulls = s.Pulls[:min(len(s.Pulls), askers)]
+	}
 	fault := p.fault
 	if p.holders > 0 { // The holders' ports take about half a second.
 		fault.Delay = s.Pulls[0].At + d.upTo(300*time.Millisecond)

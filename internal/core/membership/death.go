@@ -104,11 +104,17 @@ func (r *Roster) noteHandshakes(now time.Time) {
 
 // expireProbes ends the probes that have timed out. A machine that has let one do so is no longer refusing connections.
 func (r *Roster) expireProbes(now time.Time) {
+	var ignoredBySpot int
 	for _, p := range r.prober.expire(now) {
-		if m := r.members[p.link.Peer()]; m != nil && m.refusals.last.Before(p.began) {
+		m := r.members[p.link.Peer()]
+		if m != nil && m.refusals.last.Before(p.began) {
 			r.mayBeRunning(m)
 		}
+		if m != nil && m.ignored.Equal(p.began) && !m.vanished && r.hasMajority && r.isSpot(m) {
+			ignoredBySpot++
+		}
 	}
+	r.widenProbes(ignoredBySpot)
 }
 
 // judgeSilences marks the members that have not been heard as silent, and later as dead.

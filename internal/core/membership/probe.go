@@ -18,6 +18,8 @@ type probes struct {
 	cfg    Config
 	dialer wire.Dialer
 	open   []probe
+	// extra is how many may be open beyond maxProbes.
+	extra int
 	tried  map[wire.Addr]time.Time // from when the pause before the next probe counts
 }
 
@@ -33,7 +35,7 @@ func newProbes(cfg Config, dialer wire.Dialer) probes {
 // full reports whether no more probes may start just now. If many are overdue, this node's own uplink may be the slow
 // one. A few still start, in case the overdue ones have only gone to nodes that are paused.
 func (ps *probes) full(now time.Time) bool {
-	return len(ps.open) >= maxProbes && now.Sub(ps.open[len(ps.open)-minProbes].began) <= probeTimeout
+	return len(ps.open) >= maxProbes+ps.extra && now.Sub(ps.open[len(ps.open)-minProbes].began) <= probeTimeout
 }
 
 // compareTurns puts first the address that has waited longest for a probe.

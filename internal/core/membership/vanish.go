@@ -64,6 +64,16 @@ func (r *Roster) hasVanished(now time.Time, m *Entry) bool {
 	return listened && m.quietFor(now, spotSilence) && m.answered.Before(since) && r.isSpot(m)
 }
 
+// widenProbes has many more members probed at once while spot machines ignore their probes. An ignored probe costs one packet, and
+// no spot machine can be written off without one. The width falls again once all have had their turns.
+func (r *Roster) widenProbes(ignored int) {
+	const growth, widest = 16, 2048 // The limit on members follows that on open files.
+	p := &r.prober
+	if p.extra = min(p.extra+growth*ignored, widest, r.cfg.maxMembers()/4); len(p.queue) == 0 && ignored == 0 {
+		p.extra /= 2
+	}
+}
+
 // isSpot also knows the members that have not joined this coordinator.
 func (r *Roster) isSpot(m *Entry) bool {
 	record, found := r.registrar.At(m.Addr)

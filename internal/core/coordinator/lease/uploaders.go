@@ -35,7 +35,7 @@ func (p *plan) uploadHandicap(m *availability.Member, n *need) int {
 	switch {
 	case !n.shared() || m.Uplink.Proven:
 		return 0
-	case slow(m):
+	case slow(m), p.wholeOnly(n) && !n.tally.Twice.IsSuperSet(m.Holding(n.Key).Held()): // It has yet to pass on what it has.
 		return 2 * uplink.MaxSlots
 	case !n.anyProven:
 		return 0
