@@ -137,5 +137,7 @@ func (p *plan) prudent(n *need, w wire.Lease) bool {
 	unreplaced := p.leased(n.File, func(l *lease) bool { return l.fetches() && l.lapsed })
 	unreplaced.InPlaceIntersection(n.lacking)
 	loss := cost + n.Bytes(unreplaced.Difference(pieces))
-	return n.budget.Survives(loss + int64(working+1)*n.Layout.PieceLength)
+	// If others wait for the file and all its fetchers fall silent, one more must be able to take over.
+	successor := flag(n.shared() && cost == 0 && unreplaced.None())
+	return n.budget.Survives(loss + int64(working+1+successor)*n.Layout.PieceLength)
 }

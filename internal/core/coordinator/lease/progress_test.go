@@ -246,3 +246,18 @@ func TestFetchersThatArePausedUnnoticedHoldUpNoPull(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSlackCoversAllThatTheFetchersOfASharedFileHaveBegun(t *testing.T) {
+	for _, pieces := range []int{7, 10, 16, 24} {
+		s, file := newSite(5), wiretest.Key(1, pieces)
+		s.want(file, s.members[:2]...)
+		s.plan()
+		s.silence(s.members[0])
+		s.silence(s.members[1])
+		s.want(file, s.members[2:]...)
+		s.pass(10 * time.Second)
+		if held := s.members[2].held[file]; !held.All() {
+			t.Errorf("the others have %d pieces of %d", held.Count(), pieces)
+		}
+	}
+}
