@@ -20,7 +20,7 @@ type probes struct {
 	open   []probe
 	// extra is how many may be open beyond maxProbes.
 	extra int
-	tried  map[wire.Addr]time.Time // from when the pause before the next probe counts
+	tried map[wire.Addr]time.Time // from when the pause before the next probe counts
 }
 
 type probe struct {
