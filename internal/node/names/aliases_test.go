@@ -36,8 +36,13 @@ func TestAMoveOfAnAliasThatIsSentAgainUndoesNoLaterOne(t *testing.T) {
 			command   *command
 			tag, want string
 		}{
-			{&first, "v1", "v1"}, {&second, "v2", "v2"}, {&first, "v1", "v2"},
-			{&removal, "", "none"}, {&second, "v2", "none"}, {&last, "v1", "v1"}, {&removal, "", "v1"},
+			{&first, "v1", "v1"},
+			{&second, "v2", "v2"},
+			{&first, "v1", "v2"},
+			{&removal, "", "none"},
+			{&second, "v2", "none"},
+			{&last, "v1", "v1"},
+			{&removal, "", "v1"},
 		} {
 			f.alias(site[1], step.command, step.tag)
 			f.wantBest(site[2], step.want)
