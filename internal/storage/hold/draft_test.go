@@ -29,9 +29,15 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// open returns holds that have no store, and so can only copy.
+// emptyStore returns a store that has none of the files that are put.
+func emptyStore() *storage.Store {
+	store, _ := storage.Open(vfstest.New(), "/store") // It is in memory.
+	return store
+}
+
+// open returns holds that can only copy.
 func open(data string, log slog.Handler) *Set {
-	return Open(data, nil, func(context.Context, int64) error { return nil }, slog.New(log))
+	return Open(data, emptyStore(), func(context.Context, int64) error { return nil }, slog.New(log))
 }
 
 // begin starts a hold of one file. It returns where that is stored, and a function that puts it as it is now verified.
