@@ -138,6 +138,21 @@ func (c *coordinator) index() *registry.CopyIndex {
 	return index
 }
 
+// wholeKeepers answers a [wire.FindKeepers].
+func (c *coordinator) wholeKeepers(key uint64) (nodes []wire.Keeper) {
+	var shares []wire.Binding
+	c.read(func(t *registry.Table) { shares = t.LiveShares(key) })
+	index := registry.NewCopyIndex(c.keepers())
+	for _, share := range shares {
+		whole := wire.Copy{Key: registry.CopyKey(share), State: wire.CopyWhole}
+		for _, node := range index.Having(whole.Key, whole.State) {
+			node.Copies = []wire.Copy{whole}
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // keepersForOtherSites returns this site's keepers, and a few lasting members at random.
 func (c *coordinator) keepersForOtherSites() []wire.Keeper {
 	keepers := c.ownKeepers()
@@ -156,7 +171,7 @@ func (c *coordinator) place(ctx context.Context, _ wire.Link, query *wire.PlaceC
 	}
 	index := c.index()
 	reply.Keepers = index.Having(query.Key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled, wire.CopyCached)
-	reply.Candidates = index.Candidates(query.Key, query.Beside)
+	reply.Candidates = index.CandidatesBy(query.Key, query.Beside, query.Hints)
 	reply.Apart = c.absentRack(reply.Candidates, query.Beside)
 	asked := map[wire.Addr]bool{}
 	for _, addr := range query.Except {

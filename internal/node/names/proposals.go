@@ -45,7 +45,11 @@ func (c *copies) endProposal(key uint64, p proposalID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if k := c.byKey[key]; k != nil {
-		delete(k.proposals, p)
+		// A fetch ends at once, or it would go on if other machines' copies had the tag bound first.
+		if delete(k.proposals, p); k.isUnbound() && !k.isProposed() && !k.relied && !c.kept.State(key).Whole {
+			c.forget(key)
+			signal(c.service.wake)
+		}
 		signal(c.wake)
 	}
 }
@@ -85,7 +89,7 @@ func (c *copies) saveProposals(key uint64) {
 		return
 	}
 	s, open := c.kept.State(key), maps.Clone(k.proposals)
-	record := proposalRecord{promise{k.binding, s.Files}, slices.Collect(maps.Keys(open))}
+	record := proposalRecord{promise{k.binding, s.Listed}, slices.Collect(maps.Keys(open))}
 	due := s.Whole && slices.ContainsFunc(record.Proposals, func(p proposalID) bool { return !open[p].saved })
 	outdated := len(open) == 0 && c.isPromised(key, k)
 	relied := k.relied
@@ -162,7 +166,7 @@ func (c *copies) lapse(ctx context.Context, leaving bool, waiting func(reason st
 		return err
 	}
 	for proposal, p := range stale {
-		c.endProposal(registry.Key(proposal), p)
+		c.endProposal(registry.CopyKey(proposal), p)
 	}
 	return nil
 }
