@@ -381,7 +381,7 @@ func (c *copies) settle(key uint64, b wire.Binding) (ended *endedCopy) {
 	case unwanted:
 		c.forget(key)
 		if bound && (k.relied || !k.isUnbound()) {
-			ended = &endedCopy{b, s.Files}
+			ended = &endedCopy{b, s.Files, time.Now()}
 		}
 		defer c.retract(key)
 	case live && lacksPromise && !awaitsConfirmation:
