@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -59,6 +60,38 @@ func TestAKeeperSparesARetiredStepOnlyWhileItIsDownloaded(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAKeeperSparesTheBaseOfTheNewestStepWhileThatSpreads(t *testing.T) {
+	t.Parallel()
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		keeper := site[1]
+		step := func(n byte) []source.Key {
+			const size = 2 << 20
+			weights := []source.Entry{{Path: "w", Key: source.Key{Kind: source.SHA256, Digest: [32]byte{n}, Size: size}, Root: manifest.Hash{n}}}
+			tagged, id := source.Target{Repo: target.Repo, Revision: "step-" + strconv.Itoa(int(n))}, manifest.FileID(size, [32]byte{n}, manifest.Hash{n})
+			if _, err := site[0].Publish(f.t.Context(), tagged, id, weights, ignore); err != nil {
+				f.t.Fatal(err)
+			}
+			f.retireAllBut(site[0], tagged.Revision)
+			return source.Keys(weights)
+		}
+		expect := func(when string, after time.Duration, removed int64) {
+			if time.Sleep(after); int64(keeper.discarded.Load()) != removed {
+				f.t.Errorf("%s, %d steps have been removed, want %d", when, keeper.discarded.Load(), removed)
+			}
+		}
+		step(1)
+		expect("after a step whose base is too small for deltas", time.Second, 1)
+		second := step(2)
+		expect("before anybody has asked", time.Second, 1)
+		set(keeper, &keeper.traded, second)
+		expect("during a long download", 4*checkPause, 1)
+		set(keeper, &keeper.traded, nil)
+		step(3)
+		expect("once it is no longer the base", time.Second, 2)
+		expect("when nobody asks", 2*checkPause, 3)
+	})
 }
 
 // Its slow disk has yet to save the unpublish, so it still protects the files.
