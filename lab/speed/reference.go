@@ -56,9 +56,6 @@ func (ref Reference) measure(ctx context.Context, r *release, dir string) (time.
 		}
 		r = &stored
 	}
-	if err := r.touchMemory(); err != nil {
-		return 0, err
-	}
 	began := time.Now()
 	err := ref.do(ctx, r, dir)
 	return time.Since(began), err

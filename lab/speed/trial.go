@@ -89,9 +89,6 @@ func (t *trial) store(ctx context.Context) error {
 // time measures the step that the trial is about.
 func (t *trial) time(ctx context.Context, step func() error) (err error) {
 	t.result.NeighbourSpeed, err = beside(ctx, t.cfg.Neighbour, t.dir, func() error {
-		if err := t.release.touchMemory(); err != nil {
-			return err
-		}
 		before, began := t.daemonsCPU(), time.Now()
 		err := step()
 		t.result.Elapsed, t.result.CPU = time.Since(began), t.daemonsCPU()-before
