@@ -31,8 +31,9 @@ const (
 	// rawTime is what it is worth to keep a byte off the fastest link. Encrypting and sending it takes a third of this. The
 	// rest lets a busy machine go on with deltas, which only lighten its load.
 	rawTime = 4.0
-	// negligible is a time for coding that need save nothing, such as that of finding that there is no base.
-	negligible = 0.5
+	// searchTime is what coding may take while it saves nothing. Finding that there is no base takes a tenth of this, even
+	// on a busy machine. A link that gave up then would miss the base of its next file.
+	searchTime = 2.5
 )
 
 const (
@@ -101,7 +102,7 @@ func (c *costs) choose(coder Coder, now time.Time) (effort codec.Effort, code bo
 		effort = codec.Thorough
 	}
 	bothEnds := coding + c.saving*float64(coder.Reception.Decoding)/wire.DecodingUnit
-	if keepsUp || bothEnds <= negligible+c.saving*(rawTime+link) || c.skipped == retryCodingAfter {
+	if keepsUp || bothEnds <= searchTime+c.saving*(rawTime+link) || c.skipped == retryCodingAfter {
 		c.skipped = 0
 		return effort, true
 	}
