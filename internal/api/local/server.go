@@ -164,7 +164,7 @@ func (x *exchange) read(ctx context.Context) {
 	}
 }
 
-// readOne reads a message. Descriptors are taken only for an addition whose turn has come.
+// readOne reads a message. Descriptors are taken only for an addition or a comparison whose turn has come.
 func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 	if x.isStream { // Its requests are many, and each is over once the next is read.
 		x.account.requestBytes.Release(x.held.bytes)
@@ -177,6 +177,8 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 				x.held.additions++
 			}
 			x.isPart = r.Publish != nil && r.Publish.Part.Count > 0
+		} else if err == nil && r.Compare != nil && x.account.additions.TryAcquire(1) { // Its caller can hash sooner than wait.
+			x.held.additions++
 		} else if err == nil && r.Stream != nil {
 			r.file, err = x.receiveMemory(ctx)
 		}
@@ -249,6 +251,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.found(ctx, r.Lost)
 	case r.GiveUp:
 		return x.giveUp(ctx)
+	case r.Compare != nil:
+		return x.compare(ctx, *r.Compare)
 	case r.Manage != nil:
 		return x.manage(ctx, *r.Manage)
 	case r.ResolveOrder != nil, r.Order != nil:
