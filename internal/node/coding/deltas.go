@@ -34,13 +34,14 @@ func (d Delta) footprint() int { return len(d.Blocks) + 8*len(d.Bases) + deltaOv
 // true bytes, and the caller must not change it.
 func (l *Library) Keep(frame Frame, delta Delta) { l.deltas.put(frame, delta) }
 
-// deltaCache holds the latest deltas, up to maxKeptBytes, and empties itself once a step has passed. It is safe for
-// concurrent use.
+// deltaCache holds the latest deltas, and empties itself once a step has passed. It is safe for concurrent use.
 type deltaCache struct {
+	capacity int // in bytes
+
 	mu      sync.Mutex // guards what follows
 	byFrame map[Frame]Delta
 	order   []Frame // the keys of byFrame, the oldest first
-	bytes   int     // the sum of their footprints
+	bytes   int     // the sum of their footprints, which is at most capacity
 	expiry  *time.Timer
 }
 
@@ -64,7 +65,7 @@ func (c *deltaCache) put(frame Frame, delta Delta) {
 		c.order = append(c.order, frame)
 	}
 	c.byFrame[frame] = delta
-	for c.bytes += delta.footprint(); c.bytes > maxKeptBytes; c.order = c.order[1:] {
+	for c.bytes += delta.footprint(); c.bytes > c.capacity; c.order = c.order[1:] {
 		c.bytes -= c.byFrame[c.order[0]].footprint()
 		delete(c.byFrame, c.order[0])
 	}

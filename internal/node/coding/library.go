@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,7 @@ type base struct {
 func NewLibrary(store Store, ledger *access.Ledger) *Library {
 	return &Library{
 		store: store, access: ledger, headers: newHeaders(), current: &baseSet{},
+		deltas:   deltaCache{capacity: int(min(maxKeptBytes, debug.SetMemoryLimit(-1)/memoryShare))},
 		searches: ttlcache.New(ttlcache.WithCapacity[source.Key, *searches](maxOpenFiles)),
 	}
 }

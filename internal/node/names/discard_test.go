@@ -77,7 +77,7 @@ func TestAKeeperSparesTheBaseOfTheNewestStepWhileThatSpreads(t *testing.T) {
 			return source.Keys(weights)
 		}
 		expect := func(when string, after time.Duration, removed int64) {
-			if time.Sleep(after); int64(keeper.discarded.Load()) != removed {
+			if time.Sleep(after); keeper.discarded.Load() != removed {
 				f.t.Errorf("%s, %d steps have been removed, want %d", when, keeper.discarded.Load(), removed)
 			}
 		}
