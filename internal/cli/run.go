@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // restartPatience is how long a job's request waits for a daemon that is away.
@@ -31,8 +32,13 @@ type commandStatus int
 
 func (s commandStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
 
+type runOptions struct {
+	fetchOptions
+	stream bool
+}
+
 func newRunCommand() *cobra.Command {
-	var opts fetchOptions
+	var opts runOptions
 	opts.request.Hold = &hold.Terms{Job: true}
 	cmd := &cobra.Command{
 		Use:   "run TARGET... -- COMMAND...",
@@ -47,6 +53,10 @@ command's own, so from_pretrained("ORG/NAME") gets the revision that is held,
 online or offline, and never waits for the hub. The cache also shows the other
 repositories in your own. One that is in neither is downloaded into it, and
 deleted when the command ends.
+
+With --stream, the command starts without the weights, and loads them from the
+same commit with kettle.open, "vllm serve --load-format kettle" or SGLang.
+KETTLE_STREAM, KETTLE_STREAM_1 and so on name the targets.
 
 Signals are passed on, and the exit code is the command's. If the command is
 never started, the code is one of those of "kettle pull", 126 if it cannot be
@@ -68,6 +78,10 @@ run, or 127 if it is not found.`,
 	// as Docker's daemon, then see an empty folder. Use it where the job reads the files itself. See journal/jobs-on-pinned-releases.md.
 	cmd.Flags().BoolVar(&opts.request.Hold.Mounted, "mount", false,
 		"show the files only to the command, by a read-only mount, so that pinned ones need no copy; needs root")
+	// Starts the command without the weights, which then need no room on a disk. Off because the command must load them with kettle.open.
+	// Use it for vLLM with --load-format kettle, and for SGLang. See journal/engines.md.
+	cmd.Flags().BoolVar(&opts.stream, "stream", false, "hold all but the weights, which the command streams into its memory")
+	cmd.MarkFlagsMutuallyExclusive("stream", "mount")
 	return cmd
 }
 
@@ -85,7 +99,7 @@ func newProbeCommand() *cobra.Command {
 	}}
 }
 
-func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) error {
+func runJob(cmd *cobra.Command, opts runOptions, targets, command []string) error {
 	// Report a mistyped command now, and not after the downloads.
 	if _, err := exec.LookPath(command[0]); err != nil {
 		return cannotRun(cmd, err)
@@ -120,11 +134,13 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		}
 	}()
 	for _, target := range targets {
-		held, _, err := fetch(ctx, cmd, opts, target)
+		held, err := opts.hold(ctx, cmd, target)
 		if err != nil {
 			return err
 		}
-		holds, locks = append(holds, held), append(locks, held.Lock)
+		if holds = append(holds, held); held.Lock != nil {
+			locks = append(locks, held.Lock)
+		}
 		if mounts {
 			if err := job.Mount(held.Folder); err != nil {
 				return err
@@ -141,11 +157,13 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		return err
 	}
 	defer cleanUp()
-	// A data folder that was put in the user's cache, for want of a home, must not move with HF_HUB_CACHE.
+	// A data folder that was put in the user's cache, for want of a home, must not move with HF_HUB_CACHE. Streams need --data too.
 	settings, _ := config.LoadForClient(cmd.Flags(), func(error) {})
-	if cache, _ := hf.CacheDir(); filepath.Dir(settings.Data) == cache {
-		variables = append(variables, "KETTLE_DATA="+settings.Data)
+	if cache, _ := hf.CacheDir(); filepath.Dir(settings.Data) == cache || opts.stream {
+		data, _ := vfs.Abs(settings.Data) // The pulls have found it.
+		variables = append(variables, "KETTLE_DATA="+data)
 	}
+	variables = append(variables, job.StreamVariables(holds, targets, opts.stream)...)
 	if token := opts.hub.token; token != "" && origin.Token() == "" { // The job's endpoint gives a private release only to that token.
 		variables = append(variables, "HF_TOKEN="+token)
 	}
@@ -162,6 +180,24 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		return cannotRun(cmd, err)
 	}
 	return commandStatus(status)
+}
+
+// hold gets what the job needs of a target before it starts.
+func (o runOptions) hold(ctx context.Context, cmd *cobra.Command, target string) (held pull.Held, err error) {
+	if !o.stream {
+		held, _, err = fetch(ctx, cmd, o.fetchOptions, target)
+		return held, err
+	}
+	display := o.newDisplay(cmd)
+	err = withPull(ctx, cmd, o.fetchOptions, target, display, func(p *pull.Pull, node local.Client) error {
+		_, err := p.RunWithoutWeights(ctx, node)
+		held = p.Held()
+		return err
+	})
+	if reason := display.Close(); err != nil {
+		return held, explainEnd(ctx, err, o.timeout, reason)
+	}
+	return held, nil
 }
 
 // jobHubs says where a job's requests go if they are not for what it holds.
