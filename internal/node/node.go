@@ -29,6 +29,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -313,6 +315,7 @@ func (n *Node) startCore(roster membership.Record) {
 	cfg, client := n.cfg, n.origin
 	receipts := &receiptFile{loop: n.loop.Queue, cfg: cfg}
 	fetcher := fetch.New(client)
+	fetcher.PackRequests = semaphore.NewWeighted(int64(min(pullWindow(), fetch.DefaultPackRequests)))
 	fetcher.Pace, fetcher.PaceAudit = n.transport.AwaitDownload, n.originPace.await
 	n.core = core.New(time.Now(), n.coreConfig(roster, receipts), host{
 		n.transport, n.transfer.ForCore(), n.listings.ForCore(), n.roster, receipts,

@@ -60,10 +60,8 @@ func (p *pull) takeInBulk(ctx context.Context, entries []source.Entry) (rest []s
 		return entries, nil
 	}
 	p.node.rush(len(entries), 0)
-	b := &bulk{
-		pull: p, entries: entries, rest: others, bundles: make(chan struct{}, maxBundles),
-		packs: &packFetcher{pull: p, moved: time.Now()},
-	}
+	b := &bulk{pull: p, entries: entries, rest: others, bundles: make(chan struct{}, maxBundles)}
+	b.packs = &packFetcher{pull: p, tell: b.tell, moved: time.Now()}
 	working, running := errgroup.WithContext(ctx)
 	working.SetLimit(p.node.windows.resize(p, 0, min(maxGroups, pullWindow())))
 	seen, later := make(pack.Seen, len(entries)), p.later
@@ -93,7 +91,13 @@ func (b *bulk) take(ctx context.Context, group []int, keys []source.Key, table p
 	p := b.pull
 	var received status.Bytes
 	if table.WorthHaving(p.isStored) {
-		received = b.packs.fetch(ctx, table, b.entries[group[0]], later)
+		files := make([]source.Entry, 0, len(table))
+		for i, index := range group { // The table leaves out twins.
+			if len(files) < len(table) && keys[i] == table[len(files)] {
+				files = append(files, b.entries[index])
+			}
+		}
+		received = b.packs.fetch(ctx, table, files, later)
 	}
 	select {
 	case b.bundles <- struct{}{}:
@@ -118,6 +122,12 @@ func (b *bulk) take(ctx context.Context, group []int, keys []source.Key, table p
 		}
 	}
 	return nil
+}
+
+func (b *bulk) tell(f status.File) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.pull.tell(f)
 }
 
 // admit returns the files of a group that the caller may have now, and notes the others as left over.

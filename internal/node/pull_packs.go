@@ -16,11 +16,15 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// A pack only saves work. If nobody has it, or it does not come, its files are wanted one by one, and that is where a pull waits or fails.
+// A pack only saves work. If neither a peer nor the hub can supply it, or it does not come, its files are wanted one by one, and that is where a pull waits or fails.
 
 const (
 	// packPatience is how long the packs under way are waited for, while none of them moves.
 	packPatience = 4 * time.Second
+	// originPatience is the same for packs from the origin, which show no progress until all their files have come.
+	originPatience = 15 * time.Second
+	// enlistPause is how often the coordinator is reminded of a pack that waits.
+	enlistPause = time.Second
 	// holderPatience is how long a pull waits in all for holders of packs that are away, or have yet to report.
 	holderPatience = 12 * time.Second
 	// After maxStalls such waits in a row, the pull asks for no more packs.
@@ -30,6 +34,8 @@ const (
 // packFetcher gets the packs of one pull. It is safe for concurrent use.
 type packFetcher struct {
 	pull *pull
+	// tell is the pull's, for any goroutine.
+	tell func(status.File)
 	// window belongs to the loop.
 	window transfer.Span
 
@@ -41,39 +47,88 @@ type packFetcher struct {
 	doubted time.Time
 }
 
-// fetch tries to bring a pack into the store, and returns what it has received of its files. Later is as in [transfer.Batch].
-func (f *packFetcher) fetch(ctx context.Context, table pack.Table, first source.Entry, later uint64) status.Bytes {
-	p, key := f.pull, table.Key()
-	if !p.node.store.IsSealed(key) && !f.findHolder(ctx, key, !p.listing.Locate(first).HasOrigin()) {
+// fetch tries to bring a pack into the store, and returns what it has received of its files, which are entries. Later is as in
+// [transfer.Batch].
+func (f *packFetcher) fetch(ctx context.Context, table pack.Table, files []source.Entry, later uint64) status.Bytes {
+	p, key, first := f.pull, table.Key(), files[0]
+	r := p.request(first, time.Time{}) // Its files are read back, and not the pack.
+	name := source.Entry{Path: fmt.Sprintf("%s and %d more", first.Path, len(table)-1), Key: key}
+	switch {
+	case p.node.store.IsSealed(key) || f.findHolder(ctx, key, !r.Location.HasOrigin()):
+		r.Location = source.Location{Entry: name}
+	case r.Location.Origin() == source.HubOrigin && f.mayUseOrigin(table) && f.enlist(ctx, table):
+		r.Location.Entry, r.Packed = name, make([]source.Location, len(files))
+		for i, e := range files {
+			r.Packed[i] = p.listing.Locate(e)
+			r.Packed[i].Confined = r.Location.Confined
+		}
+	default:
 		return status.Bytes{}
 	}
 	granted := make(chan transfer.Grant, 1)
-	r := p.request(first, time.Time{}) // Its files are read back, and not the pack.
-	r.Location = source.Location{Entry: source.Entry{Path: fmt.Sprintf("%s and %d more", first.Path, len(table)-1), Key: key}}
 	r.Granted = granted
 	wants := []*transfer.Want{transfer.NewWant(r)}
 	p.node.store.GiveWay(table)
 	p.node.transfer.Add(transfer.Batch{Wants: wants, Window: &f.window, Later: later, PullSize: p.size})
 	defer p.node.transfer.Drop(wants)
-	began, received := time.Now(), int64(0)
-	for tick := time.Tick(progressPause); ; {
+	return withoutTables(f.await(ctx, wants, granted, table, first), table)
+}
+
+// await waits for the one want of a pack to end or stall.
+func (f *packFetcher) await(ctx context.Context, wants []*transfer.Want, granted <-chan transfer.Grant, table pack.Table, first source.Entry) status.Bytes {
+	fromOrigin, patience := wants[0].Packed != nil, packPatience
+	if fromOrigin {
+		patience = originPatience
+	}
+	var seen status.File
+	for began, enlisted, tick := time.Now(), time.Now(), time.Tick(progressPause); ; {
 		select {
 		case <-ctx.Done():
 			return status.Bytes{}
 		case g := <-granted:
 			f.noteProgress(g.Problem == nil)
-			return withoutTables(g.Progress.Received, table)
+			return g.Progress.Received
 		case <-tick:
 		}
-		files, err := p.node.transfer.Poll(wants)
+		polled, err := f.pull.node.transfer.Poll(wants)
 		if err != nil {
 			return status.Bytes{}
 		}
-		f.noteProgress(files[0].Received.Total() > received)
-		if received = files[0].Received.Total(); f.hasStalled(began) {
+		now := polled[0]
+		f.noteProgress(now.Received.Total() > seen.Received.Total())
+		if fromOrigin && now.Waiting != seen.Waiting {
+			f.tell(status.File{Path: first.Path, Key: first.Key, Waiting: now.Waiting})
+		}
+		// The site is being patient, perhaps with a silent fetcher. A new coordinator would not know that the files are with it.
+		if seen = now; fromOrigin && now.Waiting != "" && time.Since(enlisted) > enlistPause {
+			if !f.enlist(ctx, table) {
+				return status.Bytes{}
+			}
+			began, enlisted = time.Now(), time.Now()
+		} else if f.hasStalled(began, patience) {
 			return status.Bytes{}
 		}
 	}
+}
+
+// mayUseOrigin reports whether a pack may be made from the origin's files. It may not have any that is here already, or that is another's secret.
+func (f *packFetcher) mayUseOrigin(table pack.Table) bool {
+	p := f.pull
+	return !f.hasGivenUp() && !slices.ContainsFunc(table, func(key source.Key) bool {
+		return p.node.store.Has(key) || p.node.transfer.PrivateElsewhere(key, p.permit.Source())
+	})
+}
+
+// enlist reports whether the site may take a pack from the origin.
+func (f *packFetcher) enlist(ctx context.Context, table pack.Table) bool {
+	ctx, cancel := call.WithPatience(ctx, packPatience)
+	defer cancel()
+	n, key := f.pull.node, table.Key()
+	answer, err := call.Coordinator(ctx, n.calls, &wire.Enlist{Pack: key})
+	if err == nil && answer.Unknown {
+		answer, err = call.Coordinator(ctx, n.calls, &wire.Enlist{Pack: key, Files: table})
+	}
+	return err == nil && !answer.Dissolved
 }
 
 // withoutTables leaves a pack's tables out of what has been received of it, so that a pull counts the bytes of its files.
@@ -114,13 +169,13 @@ func (f *packFetcher) noteProgress(moved bool) {
 }
 
 // hasStalled reports whether a pack that was wanted at some time should be given up.
-func (f *packFetcher) hasStalled(began time.Time) bool {
+func (f *packFetcher) hasStalled(began time.Time, patience time.Duration) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Since(began) < packPatience || time.Since(f.moved) < packPatience {
+	if time.Since(began) < patience || time.Since(f.moved) < patience {
 		return false
 	}
-	f.stalls = max(f.stalls, 1+int(began.Sub(f.moved)/(packPatience/2)))
+	f.stalls = max(f.stalls, 1+int(began.Sub(f.moved)/(patience/2)))
 	return true
 }
 

@@ -151,3 +151,12 @@ func (t teeAt) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	return n, err
 }
+
+// IsContent reports whether some bytes are those of a file that fits in a pack.
+func IsContent(ctx context.Context, key source.Key, content []byte) bool {
+	var sum manifest.Hash
+	if key.Kind == source.SHA256 {
+		sum = sha256.Sum256(content)
+	}
+	return checkDigest(ctx, key, bytes.NewReader(content), sum) == nil
+}

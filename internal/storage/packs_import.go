@@ -11,7 +11,7 @@ import (
 
 // ImportPack stores some small files as one pack, and returns the pack's record. Contents has those of the table's files, whose keys
 // are SHA256 keys. It takes room beside the reservation's, until [Reservation.Imported] is called for each file.
-func (r *Reservation) ImportPack(ctx context.Context, table pack.Table, contents [][]byte) (_ Record, err error) {
+func (r *Reservation) ImportPack(ctx context.Context, table pack.Table, contents [][]byte) (Record, error) {
 	s, key := r.store, table.Key()
 	for row, content := range contents {
 		keys := []source.Key{table[row], gitKeyOf(content)}
@@ -23,6 +23,16 @@ func (r *Reservation) ImportPack(ctx context.Context, table pack.Table, contents
 	if err := beforeImport(ctx, []source.Key{key}); err != nil {
 		return Record{}, err
 	}
+	return s.putPack(ctx, table, contents, true)
+}
+
+// PutPack stores some files that have been fetched as one pack, and returns the pack's record.
+func (s *Store) PutPack(ctx context.Context, table pack.Table, contents [][]byte) (Record, error) {
+	return s.putPack(ctx, table, contents, false)
+}
+
+func (s *Store) putPack(ctx context.Context, table pack.Table, contents [][]byte, imported bool) (_ Record, err error) {
+	key := table.Key()
 	f, err := s.Open(ctx, key)
 	if err != nil {
 		return Record{}, err
@@ -38,7 +48,7 @@ func (r *Reservation) ImportPack(ctx context.Context, table pack.Table, contents
 		return Record{}, err
 	}
 	f.changing.Lock()
-	f.imported = true
+	f.imported = imported
 	f.changing.Unlock()
 	return f.Seal(ctx)
 }

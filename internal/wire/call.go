@@ -32,6 +32,7 @@ func calls() []callKind {
 		defineCall(&Surplus{}, InCore|Repeatable),
 		defineCall(&Draw{}, InCore|Repeatable),
 		defineCall(&FindHolders{}, InCore|Repeatable),
+		defineCall(&Enlist{}, InCore|Repeatable),
 		defineCall(&Crossing{}, InCore|Repeatable),
 		defineCall(&TakeSeat{}, InCore|Repeatable),
 		defineCall(&Refusal{}, InCore|Repeatable),

@@ -37,6 +37,8 @@ func (c *Coordinator) serve(link wire.Link, call *wire.Call) {
 		asker.answer(&wire.NoResult{})
 	case *wire.FindHolders:
 		c.findHolders(asker, from.Addr, request)
+	case *wire.Enlist:
+		asker.answer(c.table.Enlist(c.now, request))
 	case *wire.TakeSeat:
 		asker.answer(c.seat(from.Addr, request))
 	case *wire.Crossing:

@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/jellydator/ttlcache/v3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/pack"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -33,6 +35,10 @@ type Job struct {
 	Location source.Location
 	Token    string
 	File     *storage.File
+	// Packed is where the files of a pack are, in the order of its table.
+	Packed []source.Location
+	// Salvage is given those that have come, if the pack has not.
+	Salvage func(table pack.Table, contents [][]byte) error
 	// Suspects, if there are any, are the only pieces that an audit reads again.
 	Suspects []int
 	// Layer, if set, has the piece hashes of a sealed copy. An audit then reads only the pieces that differ.
@@ -53,6 +59,8 @@ type Fetcher struct {
 	Pace func(ctx context.Context, bytes int)
 	// PaceAudit is the same for the bytes of audits, which the coordinator does not count when it grants one.
 	PaceAudit func(ctx context.Context, bytes int)
+	// PackRequests, which may be replaced before the first job, bounds the requests for files of packs.
+	PackRequests *semaphore.Weighted
 
 	origin   Origin
 	patience patience
@@ -70,7 +78,9 @@ type Fetcher struct {
 func New(origin Origin) *Fetcher {
 	const remembered = 256
 	few := ttlcache.WithCapacity[source.Key, struct{}](remembered)
-	return &Fetcher{origin: origin, piecewise: ttlcache.New(few), grudging: ttlcache.New(few)}
+	return &Fetcher{
+		PackRequests: semaphore.NewWeighted(DefaultPackRequests), origin: origin, piecewise: ttlcache.New(few), grudging: ttlcache.New(few),
+	}
 }
 
 // SetCutOff says whether the node's peers have fallen silent. If they have, the
@@ -91,11 +101,14 @@ func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 	began := time.Now()
 	ret := wire.Return{ID: job.ID}
 	var err error
-	if job.Audit {
+	switch {
+	case job.Key.Kind == source.Pack:
+		err = f.copyPack(ctx, job, &ret)
+	case job.Audit:
 		a := &audit{Fetcher: f, job: job}
 		err = a.run(ctx)
 		ret.Wasted = min(a.read.Load(), source.MaxSize)
-	} else {
+	default:
 		err = f.copyRun(ctx, job, &ret)
 	}
 	ret.Elapsed = time.Since(began)

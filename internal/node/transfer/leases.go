@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
+	"github.com/kettle-swarm/kettle/internal/pack"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -63,11 +65,13 @@ func (l *leases) Fetch(lease wire.Lease) {
 	}
 	l.loop.Work(func() {
 		ret := wire.Return{ID: lease.ID}
-		if err := l.prepare(sl, lease); err != nil {
+		if err := cmp.Or(l.prepare(sl, lease), l.markPack(lease.Key, x)); err != nil {
 			ret.Problem = errcode.From(err)
 		} else if hasOrigin {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.Location, Token: x.Token, File: sl.file, Suspects: suspects, Layer: layer,
+				Packed:    x.Packed,
+				Salvage:   func(table pack.Table, contents [][]byte) error { return l.salvage(sl, table, contents) },
 				Fetched:   func(piece int) { l.fetchedInto(sl, piece, x) },
 				Waiting:   func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.ReadAhead(sl.key, before) }) },
 				Overtaken: func(piece int, hash manifest.Hash) { sl.provenance.note(piece, x.Source, hash) },

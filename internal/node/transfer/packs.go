@@ -3,9 +3,11 @@ package transfer
 import (
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/pack"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // unpacked tells the site of the files that a pack has brought, so that each can be asked for by itself and is not fetched again.
@@ -25,4 +27,44 @@ func (s *openFiles) owners(key source.Key) (_ []access.Owner, mayLeave bool) {
 		return s.private.Owners(key), true
 	}
 	return s.private.PackOwners(files), s.store.HasAll(files)
+}
+
+// markPack gives a pack its files' owners, before any of it comes from the origin. It does nothing for other files.
+func (l *leases) markPack(key source.Key, x *Want) error {
+	if x == nil {
+		return nil
+	}
+	files := make([]source.Key, len(x.Packed))
+	for i, file := range x.Packed {
+		files[i] = file.Key
+	}
+	return l.openFiles.markLike(key, files)
+}
+
+func (s *openFiles) markLike(pack source.Key, files []source.Key) error {
+	if owners := s.private.PackOwners(files); len(owners) > 0 {
+		return s.private.MarkPrivate([]source.Key{pack}, owners...)
+	}
+	return nil
+}
+
+// salvage stores the files that a failed lease on a pack has brought, as a smaller pack. It runs off the loop.
+func (l *leases) salvage(sl *slot, table pack.Table, contents [][]byte) error {
+	s := l.openFiles
+	if err := s.markLike(table.Key(), table); err != nil {
+		return err
+	}
+	record, err := s.store.PutPack(l.loop.Context(), table, contents)
+	if err == nil {
+		l.loop.Post(func() {
+			l.counters.receive(sl, status.Bytes{Origin: table.Bytes()})
+			s.imported([]storage.Record{record})
+		})
+	}
+	return err
+}
+
+// PrivateElsewhere is [access.Ledger.PrivateElsewhere].
+func (t *Service) PrivateElsewhere(key source.Key, from access.Owner) bool {
+	return t.files.private.PrivateElsewhere(key, from)
 }

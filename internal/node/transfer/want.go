@@ -16,7 +16,9 @@ import (
 // Request says which file a caller wants, and how to fetch it from the origin on that caller's behalf.
 type Request struct {
 	Location source.Location
-	Token    string
+	// Packed is where the origin has the files of a pack, in the order of its table.
+	Packed []source.Location
+	Token  string
 	// Credential stands for the token in messages, and Release for the pull; see [wire.Want].
 	Credential, Release uint64
 	// Private is set if the file's name must be hidden from other users.

@@ -201,7 +201,7 @@ func (w *wants) Failed(key source.Key, why *errcode.Error) {
 			waited = true
 		}
 	}
-	if waited {
+	if waited && key.Kind != source.Pack { // Its files are wanted next.
 		w.counters.counts.FailedFiles++
 	}
 	if waited || personal(why) { // The core takes it that every want has ended.

@@ -192,11 +192,21 @@ func (t *Tracker) mayStore(f wire.Fingerprint, asked uint64) bool {
 }
 
 // MayStore reports whether a member that is not dead may have a file for which it has no holding.
-func (t *Tracker) MayStore(key source.Key) bool {
+func (t *Tracker) MayStore(key source.Key) bool { return t.suspects(key) || t.Learning() }
+
+func (t *Tracker) suspects(key source.Key) bool {
 	f := wire.FingerprintOf(key)
 	_, earlier := t.earlier[f]
-	return earlier || t.mayStore(f, 0) || slices.ContainsFunc(t.learning, func(m *Member) bool { return !t.covered(m) })
+	return earlier || t.mayStore(f, 0)
 }
+
+// Learning reports whether a member is still listing its files, and may have any.
+func (t *Tracker) Learning() bool {
+	return slices.ContainsFunc(t.learning, func(m *Member) bool { return !t.covered(m) })
+}
+
+// Knows reports whether a member wants a file, or may have some of it. It leaves out the members that Learning is about.
+func (t *Tracker) Knows(key source.Key) bool { return t.files[key] != nil || t.suspects(key) }
 
 // MayBeStored reports whether, as of the last review, a member may have the whole file although it has no holding. If
 // the file is needed and too few usable members have it, that member is silent.

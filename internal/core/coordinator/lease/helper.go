@@ -176,13 +176,18 @@ func (p *plan) chooseFetchers(n *need) {
 		able := slices.DeleteFunc(slices.Clone(n.fetchers), func(h *availability.Holding) bool {
 			return !h.Want.Origin || !p.cfg.Hub.Reaches(h.Member.Addr)
 		})
-		if len(able) == 0 {
+		if len(able) == 0 && isPack(n.Key) {
+			n.cutOff, n.fetchers = true, nil
+			return
+		} else if len(able) == 0 {
 			p.useGateways(n)
 			return
 		}
 		n.fetchers = able
 	}
-	p.relieveWeakAskers(n)
+	if !isPack(n.Key) { // A helper would not know its files.
+		p.relieveWeakAskers(n)
+	}
 }
 
 // useGateways makes helpers the fetchers of a file whose askers are all cut off from the hub.

@@ -59,7 +59,7 @@ func (l *lease) imports() bool   { return l.Site != "" }
 func (l *lease) fetches() bool { return !l.imports() && !l.Audit }
 
 // unranged reports whether the lease is for a file of several pieces that has to come from the origin in one response.
-func (l *lease) unranged() bool { return l.fetches() && l.Whole() && l.Count > 1 }
+func (l *lease) unranged() bool { return l.fetches() && l.Whole() && l.Count > 1 && !isPack(l.Key) }
 
 // onHub reports whether the lease reads from the hub, and not from another origin or site.
 func (l *lease) onHub() bool {

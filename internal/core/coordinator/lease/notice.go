@@ -91,6 +91,8 @@ func (p *plan) obstacle(n *need) string {
 	switch {
 	case p.Blocked != "":
 		why = p.Blocked
+	case p.unenlisted(n):
+		why = "the coordinator has yet to hear which files are in the pack"
 	case n.proving() && len(n.tally.Unproven) == 0:
 		why = "the coordinator is asking which nodes store the file"
 	case n.proving():

@@ -67,6 +67,9 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 			}
 			continue
 		}
+		if !p.claimFiles(o.Key) {
+			continue
+		}
 		p.fitToHelper(o, to)
 		p.origin.bucket.Take(o.lease.Bytes())
 		route.Granted(p.now, o.lease.Bytes())
@@ -133,7 +136,7 @@ func (p *plan) throttle(o *offer) bool {
 		p.origin.throttled = p.now
 		return false
 	}
-	if !p.wholeOnly(o.need) {
+	if !p.wholeOnly(o.need) && !isPack(o.Key) {
 		o.lease.Count = min(o.lease.Count, p.origin.bucket.Pieces(o.Layout.PieceLength))
 	}
 	return true
@@ -211,6 +214,10 @@ func (p *plan) inflow(n *need) int64 {
 // prudentOffer returns a file's offer if the origin may be asked for it now, or else nil.
 func (p *plan) prudentOffer(n *need) *offer {
 	if n.pause != nil || n.proving() {
+		return nil
+	} else if isPack(n.Key) {
+		return p.packOffer(n)
+	} else if p.comesInPack(n.Key) {
 		return nil
 	}
 	if (n.lacking.None() && n.unreplicatedPieces.None() && n.overdue.None()) || p.mending(n) || p.aheadOfAskers(n) {

@@ -76,6 +76,7 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	p.revive()
 	t.writeOffDormant()
 	p.noteSilence()
+	p.reviewPacks()
 	for _, f := range t.agenda.files {
 		if len(f.Tally().Wanters) == 0 { // Those who want it are silent, so no holder is to blame for their wait.
 			t.watch(f.Key).unreplicated = unreplicated{}
@@ -103,7 +104,11 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 		p.grantImports(troubled)
 	}
 	for _, n := range p.needs {
-		p.arrangeAudit(n)
+		if isPack(n.Key) {
+			p.tendPack(n)
+		} else {
+			p.arrangeAudit(n)
+		}
 		p.explain(n)
 		if len(n.tally.Doubted) > 0 || (p.mayImport(n) && !n.tally.Once.All()) {
 			remote = append(remote, n.Key)

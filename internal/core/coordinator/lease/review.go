@@ -109,7 +109,7 @@ func (p *plan) lateness(l *lease) time.Duration {
 	run = max(run, l.onLink(l.Key.Layout().PieceLength))
 	h := l.to.Holding(l.Key)
 	f := p.cfg.Tracker.File(l.Key)
-	if !known || h == nil || run >= l.linkBytes() || l.Audit {
+	if !known || h == nil || run >= l.linkBytes() || l.Audit || l.fetches() && isPack(l.Key) {
 		return late
 	}
 	brought := l.onLink(f.Bytes(f.Run(l.First, l.Count).Intersection(h.Held())))

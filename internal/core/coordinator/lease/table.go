@@ -13,6 +13,8 @@
 //   - it has a file with the wrong digest compared with the origin (audit.go);
 //   - it tells the members why a file is not moving (notice.go, holdup.go).
 //
+// Small files may be leased together, as a pack (packs.go).
+//
 // Members that do not want a file may fetch it for others as helpers (helper.go, weak.go, cache.go), also for other
 // sites (lend.go, borrow.go). Package budget says how much a file may cost the origin, and package uplink how much a
 // link can carry.
@@ -69,6 +71,7 @@ type Table struct {
 	imports  map[string]*importLink
 	sharing  sharing
 	helpers  helpers
+	packs    packs
 	// loans are what other sites ask this one to fetch.
 	loans []*loan
 	// As of the last round, ownDemand says that the site's own pulls had work for the origin link, and unstaffed has
@@ -115,7 +118,7 @@ func New(cfg Config) *Table {
 	t := &Table{
 		cfg: cfg, leasesOf: map[source.Key]leases{}, fetchers: newFetchers(), watches: map[source.Key]*watch{},
 		origin: newOriginLink(cfg.OriginRate), imports: map[string]*importLink{},
-		helpers: newHelpers(), unstaffed: map[source.Key]bool{},
+		helpers: newHelpers(), packs: newPacks(), unstaffed: map[source.Key]bool{},
 	}
 	t.book = budget.NewBook(cfg.Tracker, t.onOrigin)
 	for _, site := range cfg.Sites {
@@ -279,6 +282,7 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 // fetched ends a lease on the origin.
 func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	t.origin.bucket.Refund(l.Bytes() - ret.Bytes)
+	t.packReturned(now, l, ret)
 	t.book.Settle(l.Key, l.charged, ret)
 	if f := t.cfg.Tracker.File(l.Key); f != nil && ret.Bytes > 0 {
 		sent := l.Count
