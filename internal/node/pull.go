@@ -10,7 +10,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -19,7 +18,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/transfer"
-	"github.com/kettle-swarm/kettle/internal/pack"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -130,16 +128,10 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 	if err != nil {
 		return err
 	}
-	asked, saveChosen := time.Now(), func() { p.permit.SaveChosen(ctx, entries) }
-	rest := entries
-	if len(fit) == 0 && len(entries) >= pack.MinFiles { // A pack would not pass through a store that is short of room.
-		var saving sync.WaitGroup
-		saving.Go(saveChosen)
-		rest, err = p.takeInBulk(ctx, entries)
-		if saving.Wait(); err != nil {
-			return err
-		}
-		saveChosen = func() {}
+	asked, rest := time.Now(), entries
+	var groups [][]int
+	if len(fit) == 0 { // A pack would not pass through a store that is short of room.
+		groups, rest = divide(entries)
 	}
 	p.queue = newFileQueue(rest, fit, p.isStored)
 	if err := p.gather(ctx, rest); err != nil {
@@ -154,11 +146,19 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 	}()
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	p.wantAsOf(ctx, asked)
-	saveChosen()
+	b := p.startBulk(ctx, entries, groups)
+	defer b.stop()
+	if p.wantAsOf(ctx, asked); len(groups) == 0 { // With many files that takes a while, so startBulk does it.
+		p.permit.SaveChosen(ctx, entries)
+	}
+	return p.follow(ctx, b)
+}
+
+// follow deals with a pull's events until it has delivered every file.
+func (p *pull) follow(ctx context.Context, b *bulk) (err error) {
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
-	for len(p.wants)+p.handing+len(p.queue.refused) > 0 {
+	for len(p.wants)+p.handing+len(p.queue.refused)+p.grouped > 0 {
 		granted := p.granted
 		if p.handing == cap(p.handed) {
 			granted = nil
@@ -172,6 +172,8 @@ func (p *pull) run(ctx context.Context, entries []source.Entry) error {
 			}
 		case g := <-granted:
 			err = p.deliver(ctx, g)
+		case call := <-b.calls:
+			err = call(ctx)
 		case h := <-p.handed:
 			p.handing--
 			err = p.finish(ctx, h)
@@ -226,6 +228,7 @@ type pull struct {
 	turns     map[*transfer.Want]turn // of the wants that have yet to be dropped
 	handing   int                     // how many calls of sealed have yet to end in handed
 	handed    chan handover
+	grouped   int           // how much of its window is for groups of small files, until all of those have ended
 	window    transfer.Span // It belongs to the loop.
 	granted   chan transfer.Grant
 	shown     map[*transfer.Want]status.File
@@ -263,7 +266,7 @@ func (p *pull) want(ctx context.Context) { p.wantAsOf(ctx, time.Now()) }
 // wantAsOf is want for files that must be read from the disk after a given time.
 func (p *pull) wantAsOf(ctx context.Context, asked time.Time) {
 	var added []*transfer.Want
-	has := len(p.wants) + p.handing
+	has := len(p.wants) + p.handing + p.grouped
 	for window := p.node.windows.resize(p, has, min(has+p.queue.waiting(), cap(p.granted))); has < window; has++ {
 		turn, ok := p.queue.take(p.isStored)
 		if !ok {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,8 +18,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// A pull of many small files first takes them a group at a time: it gets the group's pack if that is worth it, reads the files back,
-// and hands them over together. Any file with which something is amiss is left for the pull's queue.
+// A pull of many small files takes them a group at a time, beside its other files: it gets the group's pack if that is worth it,
+// reads the files back, and hands them over together. Any file with which something is amiss goes to the pull's queue.
 
 const (
 	// maxGroups is how many groups of one pull are under way at once, and maxBundles how many of those are in memory.
@@ -45,45 +44,83 @@ type bulk struct {
 	entries []source.Entry
 	packs   *packFetcher
 	bundles chan struct{} // has an element for each bundle in memory
-
-	// mu is held by the group that uses the pull, which otherwise belongs to one goroutine. It also guards rest.
-	mu   sync.Mutex
-	rest []int
+	// calls are for the pull's goroutine to make, with its context. An error ends the pull.
+	calls chan func(context.Context) error
+	// stop ends the work, and waits for that.
+	stop func()
 }
 
-// takeInBulk delivers what it can of a pull's files, and returns the others.
-func (p *pull) takeInBulk(ctx context.Context, entries []source.Entry) (rest []source.Entry, _ error) {
+// divide returns the indexes of the entries in each group, and the entries that are in none.
+func divide(entries []source.Entry) (groups [][]int, rest []source.Entry) {
 	groups, others := pack.Divide(len(entries), func(i int) (pack.File, bool) {
 		return pack.File{Path: entries[i].Path, Size: entries[i].Key.Size}, pack.Fits(entries[i].Key)
 	})
 	if len(groups) == 0 {
-		return entries, nil
+		return nil, entries
+	}
+	for _, index := range others {
+		rest = append(rest, entries[index])
+	}
+	return groups, rest
+}
+
+// startBulk begins the work on some groups, of which there may be none.
+func (p *pull) startBulk(ctx context.Context, entries []source.Entry, groups [][]int) *bulk {
+	if len(groups) == 0 {
+		return &bulk{stop: func() {}}
 	}
 	p.node.rush(len(entries), 0)
-	b := &bulk{pull: p, entries: entries, rest: others, bundles: make(chan struct{}, maxBundles)}
-	b.packs = &packFetcher{pull: p, tell: b.tell, moved: time.Now()}
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	b := &bulk{pull: p, entries: entries, bundles: make(chan struct{}, maxBundles), calls: make(chan func(context.Context) error)}
+	b.stop = func() { cancel(); running.Wait() }
+	b.packs = &packFetcher{pull: p, moved: time.Now(), tell: func(f status.File) {
+		_ = b.inPull(ctx, func(context.Context) error { p.tell(f); return nil })
+	}}
+	atOnce, later := p.node.windows.resize(p, 0, min(maxGroups, len(groups), pullWindow()/2)), p.later
+	p.grouped, p.later = atOnce, effortOf(p.queue.entries)
+	running.Go(func() {
+		var saving sync.WaitGroup
+		saving.Go(func() { p.permit.SaveChosen(ctx, entries) })
+		err := b.takeAll(ctx, groups, atOnce, later)
+		saving.Wait()
+		_ = b.inPull(ctx, func(ctx context.Context) error {
+			if p.grouped = 0; err == nil {
+				p.want(ctx)
+			}
+			return err
+		})
+	})
+	return b
+}
+
+// inPull has the pull's goroutine make a call, and waits for it.
+func (b *bulk) inPull(ctx context.Context, call func(context.Context) error) (err error) {
+	done := make(chan struct{})
+	select {
+	case b.calls <- func(ctx context.Context) error { defer close(done); err = call(ctx); return err }:
+		<-done
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (b *bulk) takeAll(ctx context.Context, groups [][]int, atOnce int, later uint64) error {
 	working, running := errgroup.WithContext(ctx)
-	working.SetLimit(p.node.windows.resize(p, 0, min(maxGroups, pullWindow())))
-	seen, later := make(pack.Seen, len(entries)), p.later
+	working.SetLimit(atOnce)
+	seen := make(pack.Seen, len(b.entries))
 	for _, group := range groups {
 		keys := make([]source.Key, len(group))
 		for i, index := range group {
-			keys[i] = entries[index].Key
+			keys[i] = b.entries[index].Key
 			later -= uint64(wire.Effort(keys[i].Size))
 		}
 		if table, later := seen.Table(keys), later; running.Err() == nil {
 			working.Go(func() error { return b.take(running, group, keys, table, later) })
 		}
 	}
-	if err := cmp.Or(working.Wait(), ctx.Err()); err != nil {
-		return nil, err
-	}
-	slices.Sort(b.rest)
-	for _, index := range b.rest {
-		rest = append(rest, entries[index])
-	}
-	p.later = effortOf(rest)
-	return rest, nil
+	return cmp.Or(working.Wait(), ctx.Err())
 }
 
 // take does the work for one group.
@@ -107,14 +144,21 @@ func (b *bulk) take(ctx context.Context, group []int, keys []source.Key, table p
 	}
 	read := p.node.store.ReadSmall(ctx, keys)
 	defer read.Release()
-	bundle, err := b.admit(ctx, group, read, received)
-	if err != nil || len(bundle.Indexes) == 0 {
+	var bundle Bundle
+	err := b.inPull(ctx, func(ctx context.Context) (err error) {
+		if bundle, err = b.admit(ctx, group, read, received); err == nil && p.bundled == nil {
+			err = b.handOverSingly(bundle)
+		}
 		return err
-	} else if p.bundled != nil {
-		return p.bundled(bundle)
+	})
+	if err != nil || len(bundle.Indexes) == 0 || p.bundled == nil {
+		return err
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	return p.bundled(bundle)
+}
+
+func (b *bulk) handOverSingly(bundle Bundle) error {
+	p := b.pull
 	for i, index := range bundle.Indexes {
 		e := b.entries[index]
 		if err := p.sealed(e, bundle.Records[i], p.node.store.Path(e.Key)); err != nil {
@@ -124,24 +168,17 @@ func (b *bulk) take(ctx context.Context, group []int, keys []source.Key, table p
 	return nil
 }
 
-func (b *bulk) tell(f status.File) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.pull.tell(f)
-}
-
-// admit returns the files of a group that the caller may have now, and notes the others as left over.
+// admit returns the files of a group that the caller may have now, and queues the others. It runs on the pull's goroutine.
 func (b *bulk) admit(ctx context.Context, group []int, read storage.Bundle, received status.Bytes) (bundle Bundle, _ error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	p := b.pull
+	var rest []source.Entry
 	bundle = Bundle{make([]int, 0, len(group)), read.Records[:0], read.Contents[:0]}
 	for i, index := range group {
 		e, record := b.entries[index], read.Records[i]
 		if allowed, err := b.allows(ctx, e, record); err != nil {
 			return Bundle{}, err
 		} else if !allowed {
-			b.rest = append(b.rest, index)
+			rest = append(rest, e)
 			continue
 		}
 		p.noteDelivered(ctx, e, record)
@@ -151,6 +188,14 @@ func (b *bulk) admit(ctx context.Context, group []int, read storage.Bundle, rece
 		}
 		p.note.Sealed(e.Path)
 		bundle = Bundle{append(bundle.Indexes, index), append(bundle.Records, record), append(bundle.Contents, read.Contents[i])}
+	}
+	if len(bundle.Indexes) > 0 {
+		p.stuck = 0
+	}
+	if len(rest) > 0 {
+		p.queue.addLate(rest)
+		p.later += effortOf(rest)
+		p.want(ctx)
 	}
 	return bundle, nil
 }

@@ -25,6 +25,8 @@ type fileQueue struct {
 	entries []source.Entry
 	keys    []source.Key // of the entries; shared, and never changed
 	next    int
+	// late are small files that did not come in packs. They go before the entries.
+	late []source.Entry
 	// refused are the files that found no room, and go first.
 	refused []source.Entry
 	// passage, unless it is zero, bounds the footprints of the files that have been taken and have not left. The store then
@@ -105,7 +107,9 @@ func (q *fileQueue) narrow(fit []source.Key) {
 }
 
 // waiting returns how many files have yet to be taken.
-func (q *fileQueue) waiting() int { return len(q.refused) + len(q.entries) - q.next }
+func (q *fileQueue) waiting() int { return len(q.refused) + len(q.late) + len(q.entries) - q.next }
+
+func (q *fileQueue) addLate(entries []source.Entry) { q.late = append(q.late, entries...) }
 
 // turn is a file that has been taken from a queue.
 type turn struct {
@@ -119,6 +123,9 @@ type turn struct {
 func (q *fileQueue) take(stored func(source.Key) bool) (_ turn, ok bool) {
 	rest := q.refused
 	if len(rest) == 0 {
+		rest = q.late
+	}
+	if len(rest) == 0 {
 		rest = q.entries[q.next:]
 	}
 	if len(rest) == 0 {
@@ -131,9 +138,12 @@ func (q *fileQueue) take(stored func(source.Key) bool) (_ turn, ok bool) {
 	if windowIsFull || storeIsFull {
 		return turn{}, false
 	}
-	if len(q.refused) > 0 {
+	switch {
+	case len(q.refused) > 0:
 		q.refused = q.refused[1:]
-	} else {
+	case len(q.late) > 0:
+		q.late = q.late[1:]
+	default:
 		q.next++
 	}
 	q.present += footprint(key)

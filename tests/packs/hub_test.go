@@ -122,11 +122,13 @@ func TestPacksOutlastTheirCoordinatorAndTheirFetcher(t *testing.T) {
 				c.Me().Serve("--dead-after", "10s")
 			}
 			c.Settle()
-			doomed := at(c.Nodes[victim]).Start("kettle", "pull", dataset, "--to", "doomed")
+			doomed := at(c.Nodes[victim]).Command("kettle", "pull", dataset, "--to", "doomed")
+			c.Must(doomed.Start())
 			c.Await("the hub sends", func() bool { return c.Hub.Sent(cluster.Site) > 10*fileSize })
 			wait := startPull(c, c.Nodes[2])
 			c.Nodes[victim].Kill()
-			doomed()
+			c.Must(doomed.Process.Kill())
+			_ = doomed.Wait()
 			wait()
 		})
 	}
