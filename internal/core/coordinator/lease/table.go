@@ -263,7 +263,9 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	l.addTo(&t.sharing.returned, ret.Bytes)
 	ret.Saved = max(0, min(ret.Saved, ret.Bytes-1))
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
-		tooShort := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
+		// A piece that was asked back half way shows a thin link. A small file that was late shows only that something paused.
+		piece := l.Key.Layout().PieceLength
+		tooShort := ret.Bytes < piece && (!l.askedBack() || l.Bytes() < piece)
 		sample := uplink.Sample{Return: ret, Epoch: l.epoch, TooShort: tooShort}
 		sample.Bytes -= ret.Saved
 		if l.imports() && t.route(l).Observe(now, sample) || !l.imports() && t.origin.observe(now, l, sample) {

@@ -174,6 +174,8 @@ func (r *Route) Observe(now time.Time, s Sample) (slow bool) {
 	}
 	r.latency += (latency - r.latency) / 4
 	if s.TooShort {
+		// It does show a least rate. Among small files nothing else would correct an estimate that is far too low.
+		r.rate = max(r.rate, min(2*r.rate, float64(s.Bytes)/max(s.Elapsed, time.Millisecond).Seconds()))
 		return false
 	}
 	// Bytes that were waiting in a buffer arrive in no time, hence the floor.
