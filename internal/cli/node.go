@@ -93,6 +93,7 @@ var (
 	_ local.Dispatcher = controlled{}
 	_ local.Bundler    = controlled{}
 	_ local.Holder     = controlled{}
+	_ local.Comparer   = controlled{}
 	_ local.Recorder   = controlled{}
 	_ local.Orderer    = controlled{}
 	_ local.Logger     = controlled{}
