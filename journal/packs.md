@@ -1,0 +1,44 @@
+# Packs
+
+2027-01-10
+
+After [small files in groups](small-files-in-groups.md), 100,000 files of 8 KiB still took 27 s from a peer, which is 80 times as long as twenty parallel `cp -r`.
+The profile was flat. Each file was wanted, tracked, opened, requested, synced, sealed, reported and passed to the command, and no step had a tenth of the time.
+So the only cure was to do all of that less often.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Make each step cheaper | Tried the last time. The coordinator and each node's loop are serial, so cores do not help. |
+| Requests for many files at once | The swarm, the tracker and the store would each need a second path, and every file would still have an inode. |
+| A pack that only the listing explains | A store could not serve, check or evict a file without some release's listing. |
+| **A pack that describes itself, and is an ordinary file** | Chosen. The swarm, racks, other sites and coding know nothing of it. |
+
+A [pack](../docs/reference/storage.md#packs)'s key follows from the listing, and its files' keys check its bytes. So nobody publishes a pack, and no identifier changes.
+Groups end where a hash of the path says so. A changed file therefore changes one pack, and a machine that has the rest of that takes only the file.
+
+In the store, a layer over the filesystem shows each packed file under its usual name. Pins, holds, scrubbing, eviction and the endpoint needed almost no change.
+Sealing a pack gives it a second name, and that link is the whole commit: a crash leaves all of its files or none.
+
+A pack only saves work. Whenever anything is amiss, the pull wants the files one by one, and that path decides whether to wait or fail.
+
+## From the hub
+
+A hub has no packs, so a fetcher makes each from its files. The danger is a file that comes twice, in a pack and by itself, since a small file has no slack.
+A plain lock at the coordinator would have left out `--origin-rate`, pauses and the budget that is written ahead. So a pack is leased like any file, and the coordinator is told what is in it.
+A lease stores nothing until all its files have come. If it fails, those that came are stored as a smaller pack.
+
+## Wrong guesses
+
+- **The transfer was not the larger part.** With packs, it took 2.4 s of 6.9. The listing took 3 s to be looked up, cross the socket as JSON and be recorded, and the last check of the folder 1.4 s.
+- **Packs first, then the large files** left the link idle in between. They now run side by side.
+- **"22 files a second between sites" had nothing to do with sites.** A small file whose lease was asked back taught the origin link a rate of under 1 KB/s.
+  Later leases were spaced by that rate, and were too short to correct it.
+
+## What is left
+
+- `add` still makes and renames a mark for each file, which is half of its time. A private release has a mark for each file on every machine.
+- `verify`, `rm` and a pull into a folder that has the files still work file by file.
+- Sites that pool their links take the hub's files one by one, since shares are drawn by piece. So do origins other than the hub.
+- The listing is still JSON in the catalog, and several copies of it are in memory.
