@@ -33,12 +33,13 @@ A lease stores nothing until all its files have come. If it fails, those that ca
 
 - **The transfer was not the larger part.** With packs, it took 2.4 s of 6.9. The listing took 3 s to be looked up, cross the socket as JSON and be recorded, and the last check of the folder 1.4 s.
 - **Packs first, then the large files** left the link idle in between. They now run side by side.
-- **"22 files a second between sites" had nothing to do with sites.** A small file whose lease was asked back taught the origin link a rate of under 1 KB/s.
-  Later leases were spaced by that rate, and were too short to correct it.
+- **"22 files a second under `--wan-rate`" was not the link between the sites.** The first suspect was the origin link's rate: one small file that is asked back sets it to under 1 KB/s,
+  and the spacing of leases then allows 20 files a second. That bug was real and is fixed, but the trial stayed as slow. Its stacks showed the cause.
+  The stored files were private elsewhere, so the pull asked the whole fleet who owns each, one file at a time.
 
 ## What is left
 
 - `add` still makes and renames a mark for each file, which is half of its time. A private release has a mark for each file on every machine.
 - `verify`, `rm` and a pull into a folder that has the files still work file by file.
-- Sites that pool their links take the hub's files one by one, since shares are drawn by piece. So do origins other than the hub.
+- Origins other than the hub, and helpers, fetch files one by one.
 - The listing is still JSON in the catalog, and several copies of it are in memory.

@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -227,7 +226,12 @@ func (n *testNode) tryPull(ctx context.Context, text, token string) (p pulled, e
 			if n.site.laborious {
 				deadline.Reset(patience)
 			}
-			data, err := os.ReadFile(path)
+			file, err := n.OpenSealed(path)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			data, err := io.ReadAll(file)
 			sum := sha256.Sum256(data)
 			p.ids[e.Path], p.sums[e.Path] = r.ID, hex.EncodeToString(sum[:])
 			return err

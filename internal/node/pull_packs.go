@@ -53,15 +53,19 @@ func (f *packFetcher) fetch(ctx context.Context, table pack.Table, files []sourc
 	p, key, first := f.pull, table.Key(), files[0]
 	r := p.request(first, time.Time{}) // Its files are read back, and not the pack.
 	name := source.Entry{Path: fmt.Sprintf("%s and %d more", first.Path, len(table)-1), Key: key}
+	held, near := true, true
+	if !p.node.store.IsSealed(key) {
+		held, near = f.findHolder(ctx, key, !r.Location.HasOrigin())
+	}
 	switch {
-	case p.node.store.IsSealed(key) || f.findHolder(ctx, key, !r.Location.HasOrigin()):
-		r.Location = source.Location{Entry: name}
-	case r.Location.Origin() == source.HubOrigin && f.mayUseOrigin(table) && f.enlist(ctx, table):
+	case !near && r.Location.Origin() == source.HubOrigin && f.mayUseOrigin(table) && f.enlist(ctx, table):
 		r.Location.Entry, r.Packed = name, make([]source.Location, len(files))
 		for i, e := range files {
 			r.Packed[i] = p.listing.Locate(e)
 			r.Packed[i].Confined = r.Location.Confined
 		}
+	case held:
+		r.Location = source.Location{Entry: name}
 	default:
 		return status.Bytes{}
 	}
@@ -141,23 +145,23 @@ func withoutTables(b status.Bytes, table pack.Table) status.Bytes {
 	return b
 }
 
-// findHolder reports whether a pack can be had from another machine.
-func (f *packFetcher) findHolder(ctx context.Context, key source.Key, noOrigin bool) bool {
+// findHolder reports whether a pack can be had from another machine, and whether that is in this site.
+func (f *packFetcher) findHolder(ctx context.Context, key source.Key, noOrigin bool) (held, near bool) {
 	n := f.pull.node
 	for !f.hasGivenUp() {
 		brief, cancel := call.WithPatience(ctx, packPatience)
 		found, err := call.Coordinator(brief, n.calls, &wire.FindHolders{Key: key, NoOrigin: noOrigin})
 		if cancel(); err != nil {
 			f.giveUp()
-			return false
+			return false, false
 		}
 		if slices.ContainsFunc(found.Addrs, func(a wire.Addr) bool { return a != n.cfg.Listen }) {
-			return true
+			return true, found.Site == ""
 		} else if !found.Unsure || !f.mayAwaitHolder() || loop.Sleep(ctx, progressPause/2) != nil {
-			return false
+			return false, false
 		}
 	}
-	return false
+	return false, false
 }
 
 func (f *packFetcher) noteProgress(moved bool) {

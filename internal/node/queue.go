@@ -27,6 +27,8 @@ type fileQueue struct {
 	next    int
 	// late are small files that did not come in packs. They go before the entries.
 	late []source.Entry
+	// lateKeys has the keys of all that have been late. It is shared, and only grows.
+	lateKeys []source.Key
 	// refused are the files that found no room, and go first.
 	refused []source.Entry
 	// passage, unless it is zero, bounds the footprints of the files that have been taken and have not left. The store then
@@ -109,7 +111,9 @@ func (q *fileQueue) narrow(fit []source.Key) {
 // waiting returns how many files have yet to be taken.
 func (q *fileQueue) waiting() int { return len(q.refused) + len(q.late) + len(q.entries) - q.next }
 
-func (q *fileQueue) addLate(entries []source.Entry) { q.late = append(q.late, entries...) }
+func (q *fileQueue) addLate(entries []source.Entry) {
+	q.late, q.lateKeys = append(q.late, entries...), append(q.lateKeys, source.Keys(entries)...)
+}
 
 // turn is a file that has been taken from a queue.
 type turn struct {
@@ -179,6 +183,10 @@ func (q *fileQueue) putBack(t turn) {
 // span returns the files that need room together, if the store can have them all: so many from the first that is not delivered.
 // The last ones that were delivered fill that up, so that a release which fits evicts none of its own.
 func (q *fileQueue) span(files int) transfer.Span {
+	if len(q.late) > 0 || len(q.keys) == 0 || len(q.lateKeys) > 0 && q.next == len(q.keys) {
+		end := min(max(len(q.lateKeys)-len(q.late), files), len(q.lateKeys))
+		return transfer.Span{Now: q.lateKeys[max(0, end-files):end], Later: slices.Clip(q.lateKeys[end:])}
+	}
 	end := min(q.delivered+files, len(q.keys))
 	return transfer.Span{Now: q.keys[max(0, end-files):end], Later: q.keys[end:]}
 }

@@ -23,7 +23,7 @@ const (
 	// reportWait is how long a fetcher has to report the files that a lease on a pack has brought.
 	reportWait = 3 * time.Second
 	// answerWait is how long a pack waits to hear what other sites have, or what a new member has.
-	answerWait = 2 * time.Second
+	answerWait = 4 * time.Second
 	// enlistedLife is how long a pack is remembered that nobody wants.
 	enlistedLife = 5 * time.Second
 )
@@ -115,10 +115,15 @@ func (p *plan) packOffer(n *need) *offer {
 	if e == nil || e.dissolved || p.fetching(n.Key) || p.unfair(n) || p.cfg.Tracker.Learning() {
 		return nil
 	}
-	if fresh := n.lacking.Difference(n.budget.Paid); fresh.Any() {
-		return &offer{need: n, lease: n.firstRun(fresh, 0, n.Layout.Pieces())}
+	fresh := n.lacking.Difference(n.budget.Paid)
+	if fresh.None() || !fresh.All() && p.mayComeFromAfar(n) { // A file at the edge of two runs would be sent twice.
+		return nil
 	}
-	return nil
+	o := &offer{need: n, lease: n.firstRun(fresh, 0, n.Layout.Pieces())}
+	if n.pool != nil { // The whole pack goes with its first piece.
+		_, o.urgency = n.pool.narrow(n.Run(o.lease.First, 1))
+	}
+	return o
 }
 
 // claimFiles reports whether a file may be leased as far as packs go. If it is a pack, its files are then held back.
@@ -127,17 +132,17 @@ func (p *plan) claimFiles(key source.Key) bool {
 	if e == nil {
 		return true
 	}
-	e.dissolved = slices.ContainsFunc(e.files, func(file source.Key) bool { return p.cfg.Tracker.Knows(file) || p.comesInPack(file) })
+	e.dissolved = slices.ContainsFunc(e.files, func(file source.Key) bool {
+		return p.cfg.Tracker.Knows(file) || p.packs.leasedIn[file] != e && p.comesInPack(file)
+	})
 	if !e.dissolved {
 		p.packs.claim(e)
 	}
 	return !e.dissolved
 }
 
-// unfair reports whether a pack's files need what only they can have: helpers, other sites' copies, or a share in a pool.
-func (p *plan) unfair(n *need) bool {
-	return n.cutOff || p.originFails(n) || p.cfg.WANRate > 0 && len(p.cfg.Sites) > 0
-}
+// unfair reports whether a pack's files need what only they can have: helpers, or other sites' copies.
+func (p *plan) unfair(n *need) bool { return n.cutOff || p.originFails(n) }
 
 // packReturned dissolves a pack whose lease has gone wrong, unless the origin has only put all of it off.
 func (t *Table) packReturned(now time.Time, l *lease, ret wire.Return) {
@@ -159,15 +164,22 @@ func (p *plan) tendPack(n *need) {
 }
 
 func (p *plan) isFutile(n *need) bool {
-	patient := p.now.Sub(n.watch.began) < answerWait
-	if p.mayImport(n) && slices.ContainsFunc(p.cfg.Sites, func(s *federation.Site) bool {
-		theirs := s.Availability(n.Key)
-		return s.Reachable() && (theirs == nil && patient || theirs != nil && theirs.Held.IsSuperSet(n.lacking))
-	}) {
-		return false
-	}
 	e := p.packs.byKey[n.Key]
-	return e != nil && e.dissolved || p.unfair(n) || !patient && p.cfg.Tracker.Learning()
+	stuck := e != nil && e.dissolved || p.unfair(n) || p.now.Sub(n.watch.began) > answerWait && p.cfg.Tracker.Learning()
+	return stuck && !p.mayComeFromAfar(n)
+}
+
+// mayComeFromAfar reports whether another site may supply what this one lacks of a pack.
+func (p *plan) mayComeFromAfar(n *need) bool {
+	return p.mayImport(n) && slices.ContainsFunc(p.cfg.Sites, func(s *federation.Site) bool {
+		theirs := s.Availability(n.Key)
+		if !s.Reachable() || p.shuns(s, n) {
+			return false
+		} else if theirs == nil || theirs.Proving {
+			return p.now.Sub(n.watch.began) < answerWait
+		}
+		return theirs.Held.Union(theirs.Fetching).IsSuperSet(n.lacking)
+	})
 }
 
 // unenlisted reports whether the members have yet to say what is in a pack that they want from the origin.
