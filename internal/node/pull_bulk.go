@@ -136,6 +136,16 @@ func (b *bulk) take(ctx context.Context, group []int, keys []source.Key, table p
 		}
 		received = b.packs.fetch(ctx, table, files, later)
 	}
+	if p.delivery && p.stock { // The caller keeps each file for as long as it likes, which only the queue allows.
+		return b.inPull(ctx, func(ctx context.Context) error {
+			files := make([]source.Entry, len(group))
+			for i, index := range group {
+				files[i] = b.entries[index]
+			}
+			p.queueLate(ctx, files)
+			return nil
+		})
+	}
 	select {
 	case b.bundles <- struct{}{}:
 		defer func() { <-b.bundles }()
@@ -193,11 +203,15 @@ func (b *bulk) admit(ctx context.Context, group []int, read storage.Bundle, rece
 		p.stuck = 0
 	}
 	if len(rest) > 0 {
-		p.queue.addLate(rest)
-		p.later += effortOf(rest)
-		p.want(ctx)
+		p.queueLate(ctx, rest)
 	}
 	return bundle, nil
+}
+
+func (p *pull) queueLate(ctx context.Context, files []source.Entry) {
+	p.queue.addLate(files)
+	p.later += effortOf(files)
+	p.want(ctx)
 }
 
 // allows reports whether a file has been read, and may be handed over without being opened.
