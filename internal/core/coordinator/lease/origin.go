@@ -213,11 +213,12 @@ func (p *plan) inflow(n *need) int64 {
 
 // prudentOffer returns a file's offer if the origin may be asked for it now, or else nil.
 func (p *plan) prudentOffer(n *need) *offer {
-	if n.pause != nil || n.proving() {
+	switch {
+	case n.pause != nil || n.proving():
 		return nil
-	} else if isPack(n.Key) {
+	case isPack(n.Key):
 		return p.packOffer(n)
-	} else if p.comesInPack(n.Key) {
+	case p.comesInPack(n.Key):
 		return nil
 	}
 	if (n.lacking.None() && n.unreplicatedPieces.None() && n.overdue.None()) || p.mending(n) || p.aheadOfAskers(n) {
