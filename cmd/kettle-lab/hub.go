@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ import (
 )
 
 type hubOptions struct {
+	folders              map[string]string
 	sites, repos, bare   map[string]string
 	shards, quota        int
 	rate, connectionRate string
@@ -57,6 +59,7 @@ The kinds of fault: %v`, hub.FaultKinds()),
 	f.StringToStringVar(&o.sites, "site", map[string]string{"main": "127.0.0.1:8080"}, "serve a site at an address, as `NAME=IP:PORT`; repeatable")
 	f.StringToStringVar(&o.repos, "repo", map[string]string{"acme/model": "512MiB"}, "serve a repository, as `ORG/NAME=SIZE`; repeatable")
 	f.IntVar(&o.shards, "shards", 4, "divide each repository into `N` files, beside its config.json")
+	f.StringToStringVar(&o.folders, "folder", nil, "serve a folder's files as a repository, as `ORG/NAME=DIR`; repeatable")
 	f.StringToStringVar(&o.bare, "bare", nil, "serve a file by a plain URL, as `PATH=SIZE`; repeatable")
 	f.StringVar(&o.rate, "rate", "0", "cap each site at `BYTES` a second; 0 is uncapped")
 	f.StringVar(&o.connectionRate, "connection-rate", "0", "cap each response at `BYTES` a second")
@@ -137,6 +140,10 @@ func (o hubOptions) config() (hub.Config, error) {
 	}
 	cfg := hub.Config{Seed: o.seed, LinkLifetime: o.linkLife}
 	site := hub.Site{Rate: size(o.rate), ConnectionRate: size(o.connectionRate), Latency: o.latency, Quota: hub.Quota{API: o.quota, Resolve: o.quota}}
+	for _, name := range slices.Sorted(maps.Keys(o.folders)) {
+		repo, err := hub.ReadRepo(name, os.DirFS(o.folders[name]))
+		cfg.Repos, problems = append(cfg.Repos, repo), append(problems, err)
+	}
 	for _, name := range slices.Sorted(maps.Keys(o.sites)) {
 		site.Name, site.Listen = name, o.sites[name]
 		cfg.Sites = append(cfg.Sites, site)

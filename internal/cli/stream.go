@@ -77,7 +77,7 @@ func runStream(cmd *cobra.Command, opts fetchOptions, argument string, stream *p
 	case errcode.Is(why, errcode.Unavailable) && reason != "":
 		return errcode.New(errcode.Unavailable, "%v: %s", why, reason)
 	case cmd.Context().Err() != nil:
-		return errInterrupted
+		return commandStatus(exitInterrupted) // That is how the program ends it, so there is nothing to say.
 	default:
 		return why
 	}

@@ -1,7 +1,6 @@
 package models
 
 import (
-	"bytes"
 	"encoding/json"
 	"io/fs"
 	"os"
@@ -112,16 +111,7 @@ func (s *site) script(name string) []string {
 }
 
 func readRepo(t *testing.T, name string, folder fs.FS) hub.Repo {
-	const largestInGit = 10 << 20
-	repo := hub.Repo{Name: name}
-	err := fs.WalkDir(folder, ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || strings.HasPrefix(path, ".cache/") {
-			return err
-		}
-		data, err := fs.ReadFile(folder, path)
-		repo.Files = append(repo.Files, hub.File{Path: path, Size: int64(len(data)), Data: bytes.NewReader(data), Plain: len(data) <= largestInGit})
-		return err
-	})
+	repo, err := hub.ReadRepo(name, folder)
 	if err != nil {
 		t.Fatal(err)
 	}

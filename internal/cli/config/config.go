@@ -89,8 +89,8 @@ type Settings struct {
 // DefaultHelperCache holds two seconds of a 2 Gbit/s origin link, so that a single gateway can keep such a link busy.
 const DefaultHelperCache = 512 << 20
 
-// DefaultMemory keeps 48 pieces of a 5 GB shard on their way to a stream, which is enough for a row of machines to feed each other.
-const DefaultMemory = 1 << 30
+// DefaultMemory keeps 96 pieces of a 5 GB shard on their way to a stream, which is enough for a row of machines to feed each other.
+const DefaultMemory = 2 << 30
 
 // minMemory holds four of the largest pieces.
 const minMemory = 64 << 20

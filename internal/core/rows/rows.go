@@ -49,26 +49,32 @@ func Relay(row []wire.Addr, turn int) wire.Addr {
 }
 
 // Route returns the relays that a machine asks for the pieces of a turn, one after the other, before it asks a holder. Shunned machines
-// count as absent. A machine that fetches for a peer skips its own row, or two could wait for each other.
+// count as absent. Each row has a second relay, or one refusal would send the whole row to the holders.
+//
+// Two machines must never wait for each other, although they may see different rows. So a machine that fetches for a peer asks in its
+// own row only the machine whose stripe has the piece. That machine always goes to the parent row.
 func Route(seat wire.Seat, self wire.Addr, turn int, forPeers bool, shunned func(wire.Addr) bool) (route []wire.Addr) {
-	relay := func(row []wire.Addr) wire.Addr {
-		addr := Relay(row, turn)
-		if addr.IsValid() && shunned(addr) {
-			row = slices.Clone(row)
-			for i := range row {
-				if row[i].IsValid() && shunned(row[i]) {
-					row[i] = wire.Addr{}
-				}
-			}
-			addr = Relay(row, turn)
+	for _, mate := range relays(seat.Row, turn, shunned) {
+		if mate == self || forPeers && mate != seat.Row[turn%Width] {
+			break
 		}
-		return addr
-	}
-	if mate := relay(seat.Row); mate.IsValid() && mate != self && !forPeers {
 		route = append(route, mate)
 	}
-	if parent := relay(seat.Parent); parent.IsValid() && parent != self {
-		route = append(route, parent)
+	return append(route, relays(seat.Parent, turn, shunned)...)
+}
+
+// relays returns the first and the second relay of a row, as far as it has any.
+func relays(row []wire.Addr, turn int, shunned func(wire.Addr) bool) (chosen []wire.Addr) {
+	var left [Width]wire.Addr
+	for i, addr := range row {
+		if addr.IsValid() && !shunned(addr) {
+			left[i] = addr
+		}
 	}
-	return route
+	for range 2 {
+		if relay := Relay(left[:], turn); relay.IsValid() {
+			chosen, left[slices.Index(left[:], relay)] = append(chosen, relay), wire.Addr{}
+		}
+	}
+	return chosen
 }

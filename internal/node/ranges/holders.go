@@ -31,7 +31,7 @@ func (s *Service) find(ctx context.Context, q wire.FindHolders) (wire.Holders, e
 func (s *Service) search(q wire.FindHolders) wire.Holders {
 	ctx, cancel := call.WithPatience(s.ctx, searchPatience)
 	defer cancel()
-	found, err := call.Coordinator(ctx, s.cfg.Calls, &q)
+	found, err := s.world.findHolders(ctx, &q)
 	if err != nil {
 		return wire.Holders{Key: q.Key, Unsure: true}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -22,16 +23,18 @@ const (
 	flowTime = 50 * time.Millisecond
 	// distantOwed is what a peer in another site may always owe, since its round trip may be longer than flowTime.
 	distantOwed = 8 << 20
-	// One core at each end serves a connection. So another is opened once each owes laneOwed, up to maxLanes.
-	laneOwed = 8 << 20
+	// One core at each end serves a connection. So a peer gets another for each laneRate bytes a second that it sends, while all
+	// peers together have fewer than maxLanes. Any more would only make every piece take longer, which a row cannot afford.
+	laneRate = 200e6
 	maxLanes = 16
 
 	// A piece is late once overtakers others have come from elsewhere, and it has taken lateAfter more than lateFactor times the usual.
 	overtakers = 8
 	lateAfter  = 500 * time.Millisecond
 	lateFactor = 4
-	// shunTime is how long others are asked in the place of a peer that has been late, or has failed.
-	shunTime = 5 * time.Second
+	// Others are asked in the place of a peer that has been late, or has failed, for minShun. That doubles each time, since every
+	// new trial may hold up a row.
+	minShun, maxShun = 5 * time.Second, idleLife
 )
 
 // errRerouted ends a wait for a supplier that may no longer be the right one.
@@ -58,16 +61,19 @@ func (p *peer) hasRoom() bool {
 		p.site != "" && p.flow.owed < distantOwed
 }
 
-// freestLane returns the lane for the next whole piece.
-func (p *peer) freestLane() *lane {
-	if len(p.lanes) > 1 {
-		freest := slices.MinFunc(p.lanes[1:], func(a, b *lane) int { return cmp.Compare(a.owed, b.owed) })
-		if freest.owed < laneOwed || len(p.lanes) > maxLanes {
-			return freest
+// laneFor returns the lane for a peer's next whole piece. The caller holds the lock.
+func (s *Service) laneFor(p *peer, length int64) *lane {
+	owing := 0
+	for _, other := range s.peers {
+		if other == p || other.flow.pieces > 0 {
+			owing++
 		}
 	}
-	p.lanes = append(p.lanes, &lane{})
-	return p.lanes[len(p.lanes)-1]
+	useful := max(min(1+int((p.flow.recent-float64(length))/(laneRate*flowTime.Seconds())), maxLanes/owing), 1)
+	for len(p.lanes) <= useful {
+		p.lanes = append(p.lanes, &lane{})
+	}
+	return slices.MinFunc(p.lanes[1:1+useful], func(a, b *lane) int { return cmp.Compare(a.owed, b.owed) })
 }
 
 // ticket is a request for a whole piece, which any of some machines can supply.
@@ -152,7 +158,7 @@ func (s *Service) dispatch(p *peer) {
 		s.tickets = slices.Delete(s.tickets, at, at+1)
 		p.use()
 		t.peer, t.asked, t.others = p, time.Now(), s.delivered-p.flow.delivered
-		t.call = s.send(p, &openCall{lane: p.freestLane(), whole: true, start: t.start}, func(id uint32) wire.Message {
+		t.call = s.send(p, &openCall{lane: s.laneFor(p, t.length()), whole: true, start: t.start}, func(id uint32) wire.Message {
 			t.request.ID = id
 			return &t.request
 		})
@@ -180,10 +186,19 @@ func (s *Service) settle(t *ticket, err error) {
 	s.dispatch(p)
 }
 
+// shun says until when others are asked in a peer's place, and whether only its speed is the reason.
+type shun struct {
+	until time.Time
+	late  bool
+}
+
 // shun has others asked in a peer's place for a while. The tickets that wait for it are sent back for a new route. The
 // caller holds the lock.
 func (s *Service) shun(p *peer, late bool) {
-	p.shunned, p.wasLate = time.Now().Add(shunTime), late
+	if !s.isShunned(p.addr) {
+		p.shunnedFor = min(max(2*p.shunnedFor, minShun), maxShun)
+		s.shuns[p.addr] = shun{time.Now().Add(p.shunnedFor), late}
+	}
 	s.tickets = slices.DeleteFunc(s.tickets, func(t *ticket) bool {
 		affected := slices.Contains(t.from, p.addr)
 		if affected {
@@ -195,8 +210,16 @@ func (s *Service) shun(p *peer, late bool) {
 
 // isShunned needs the lock.
 func (s *Service) isShunned(addr wire.Addr) bool {
-	p := s.peers[addr]
-	return p != nil && time.Now().Before(p.shunned)
+	maps.DeleteFunc(s.shuns, func(_ wire.Addr, why shun) bool { return time.Now().After(why.until) })
+	_, shunned := s.shuns[addr]
+	return shunned
+}
+
+// shunned returns the peers that are passed over now.
+func (s *Service) shunned() []wire.Addr {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(s.shuns)), func(addr wire.Addr) bool { return !s.isShunned(addr) })
 }
 
 // isLate reports whether a ticket should be given up for another supplier. If a quarter of the peers seem late, then the cause lies
@@ -209,8 +232,8 @@ func (s *Service) isLate(t *ticket) bool {
 		return false
 	}
 	late := 0
-	for addr, p := range s.peers {
-		if p != t.peer && p.wasLate && s.isShunned(addr) {
+	for addr, why := range s.shuns {
+		if addr != t.peer.addr && why.late && time.Now().Before(why.until) {
 			late++
 		}
 	}

@@ -46,9 +46,8 @@ type peer struct {
 	heard time.Time
 	pace  time.Duration
 	flow  flow
-	// shunned is until when other machines are asked in its place, and wasLate says that only its speed is the reason.
-	shunned time.Time
-	wasLate bool
+	// shunnedFor is for how long it was last passed over.
+	shunnedFor time.Duration
 }
 
 // lane is one connection to a peer.

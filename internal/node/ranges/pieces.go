@@ -31,10 +31,10 @@ type Pieces struct {
 	proof  manifest.Hash
 
 	mu sync.Mutex // guards what follows
-	// A piece is never asked of this machine's own row while a peer waits here for it, or two machines could wait for each other.
-	// Awaited counts those peers, and fromRow has the pieces that are being asked for in that way.
-	awaited map[int]int
-	fromRow map[int]bool
+	// Awaited counts the peers that wait here for each piece. Sideways can end the request for each piece that is being asked of a relay which
+	// could in turn wait for this machine; see rows.Route. No piece is in both.
+	awaited  map[int]int
+	sideways map[int]context.CancelFunc
 	// refused has the last peer that was refused each piece.
 	refused map[int]refusal
 }
@@ -42,7 +42,7 @@ type Pieces struct {
 // Pieces prepares to read the file through the window, with the machines around a seat. Proven says that the piece hashes need no
 // check against a digest.
 func (f *File) Pieces(ctx context.Context, seat *Seat, proven bool) (*Pieces, error) {
-	p := &Pieces{File: f, seat: seat, awaited: map[int]int{}, fromRow: map[int]bool{}, refused: map[int]refusal{}}
+	p := &Pieces{File: f, seat: seat, awaited: map[int]int{}, sideways: map[int]context.CancelFunc{}, refused: map[int]refusal{}}
 	if !proven {
 		q := func(id uint32) wire.Message { return &wire.LayerRequest{ID: id, Key: f.key, Starts: true} }
 		r, err := f.ask(ctx, q, 0, func(holder *peer, r reply) error {
@@ -78,26 +78,18 @@ func (p *Pieces) Fetch(ctx context.Context, index int, order uint64) (window.Pie
 	p.service.relays.offer(p)
 	var tried []wire.Addr
 	for ctx.Err() == nil {
-		relay, reroute := p.nextRelay(index, tried)
+		relay, r, reroute := p.fromRelay(ctx, index, order, tried)
 		if !relay.IsValid() {
-			r, err := p.fromHolders(ctx, index, order, reroute)
-			if errors.Is(err, errRerouted) {
-				continue
-			} else if err == nil {
-				return p.accept(index, r)
-			}
-			return window.Piece{}, err
+			r = p.fromHolders(ctx, index, order, reroute)
 		}
-		t := p.ticket(index, order, []wire.Addr{relay}, "")
-		t.request.Relay = true
-		from, r := p.service.callForPiece(ctx, t, firstPatience, reroute)
-		p.leaveRow(index)
-		if r.err == nil && r.hash == p.layer[index] {
-			p.service.cfg.Counted(t.length(), false)
+		switch {
+		case r.err == nil:
 			return p.accept(index, r)
-		}
-		if r.release(); from != nil {
+		case errors.Is(r.err, errRerouted):
+		case relay.IsValid():
 			tried = append(tried, relay)
+		default:
+			return window.Piece{}, r.err
 		}
 	}
 	return window.Piece{}, ctx.Err()
@@ -111,25 +103,40 @@ func (p *Pieces) ticket(index int, order uint64, from []wire.Addr, site string) 
 	return t
 }
 
-// nextRelay returns the next relay to ask for a piece, or the zero address. The channel is closed once the answer may have changed.
-func (p *Pieces) nextRelay(index int, tried []wire.Addr) (wire.Addr, <-chan struct{}) {
+// fromRelay asks the next relay for a piece, and returns which. If none is left it returns the zero address, and a channel that is
+// closed once that may have changed.
+func (p *Pieces) fromRelay(ctx context.Context, index int, order uint64, tried []wire.Addr) (wire.Addr, reply, <-chan struct{}) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	relay, inRow, changed := p.seat.nextRelay(p.key, index, p.awaited[index] > 0, tried)
-	if inRow {
-		p.fromRow[index] = true
+	relay, sideways, reroute := p.seat.nextRelay(p.key, index, p.awaited[index] > 0, tried)
+	if sideways {
+		p.sideways[index] = cancel
 	}
-	return relay, changed
-}
-
-func (p *Pieces) leaveRow(index int) {
+	p.mu.Unlock()
+	if !relay.IsValid() {
+		return relay, reply{}, reroute
+	}
+	t := p.ticket(index, order, []wire.Addr{relay}, "")
+	t.request.Relay = true
+	_, r := p.service.callForPiece(ctx, t, firstPatience, reroute)
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	delete(p.fromRow, index)
+	delete(p.sideways, index)
+	p.mu.Unlock()
+	switch {
+	case errors.Is(r.err, context.Canceled):
+		r.err = errRerouted
+	case r.err == nil && r.hash != p.layer[index]:
+		r.release()
+		r = reply{err: errWrong}
+	case r.err == nil:
+		p.service.cfg.Counted(t.length(), false)
+	}
+	return relay, r, nil
 }
 
-func (p *Pieces) fromHolders(ctx context.Context, index int, order uint64, reroute <-chan struct{}) (reply, error) {
-	return p.tryHolders(ctx, func(holders []wire.Addr, site string, patience time.Duration) (wire.Addr, reply) {
+func (p *Pieces) fromHolders(ctx context.Context, index int, order uint64, reroute <-chan struct{}) reply {
+	r, err := p.tryHolders(ctx, func(holders []wire.Addr, site string, patience time.Duration) (wire.Addr, reply) {
 		t := p.ticket(index, order, holders, site)
 		if err := p.awaitLeave(ctx, site, t.length()); err != nil {
 			return wire.Addr{}, reply{err: err}
@@ -144,6 +151,8 @@ func (p *Pieces) fromHolders(ctx context.Context, index int, order uint64, rerou
 		}
 		return holder.addr, r
 	})
+	r.err = err
+	return r
 }
 
 // accept returns a piece that has the right hash, if it is also a link in the chain of the file's SHA-256.

@@ -25,6 +25,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/window"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -53,6 +54,7 @@ type Config struct {
 // Service is one node's end, as a reader and as a holder. Its methods are safe for concurrent use.
 type Service struct {
 	cfg     Config
+	world   world
 	ctx     context.Context // It is the workers' lifetime.
 	workers sync.WaitGroup
 
@@ -66,7 +68,7 @@ type Service struct {
 	crowds   crowds
 	demands  demands
 	searches singleflight.Group
-	relays   relays
+	relays   *relays
 	seats    seats
 
 	mu     sync.Mutex // guards what follows, and the fields of each peer
@@ -77,6 +79,28 @@ type Service struct {
 	// delivered counts the whole pieces that have come, and usual is how long one takes from its request.
 	delivered int
 	usual     time.Duration
+	shuns     map[wire.Addr]shun
+}
+
+// world is what a service needs besides its links. The simulation of many streams replaces it.
+type world interface {
+	findHolders(context.Context, *wire.FindHolders) (wire.Holders, error)
+	takeSeat(context.Context, *wire.TakeSeat) (wire.Seat, error)
+	upload(wire.Link, *wire.Request, transport.Source)
+}
+
+type realWorld struct{ calls *call.Calls }
+
+func (w realWorld) findHolders(ctx context.Context, m *wire.FindHolders) (wire.Holders, error) {
+	return call.Coordinator(ctx, w.calls, m)
+}
+
+func (w realWorld) takeSeat(ctx context.Context, m *wire.TakeSeat) (wire.Seat, error) {
+	return call.Coordinator(ctx, w.calls, m)
+}
+
+func (realWorld) upload(link wire.Link, m *wire.Request, from transport.Source) {
+	transport.Upload(link, &wire.Piece{ID: m.ID, Key: m.Key, Index: m.Index, Offset: m.Offset, End: m.End}, from, transport.Coder{})
 }
 
 // New returns a service that works until ctx ends. The caller must then call Wait.
@@ -84,6 +108,7 @@ func New(ctx context.Context, cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.NumCPU())),
 		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, demands: newDemands(), relays: newRelays(),
+		shuns: map[wire.Addr]shun{}, world: realWorld{cfg.Calls},
 	}
 	s.verified, s.hashed = newLeafCache(s.work), newLeafCache(s.work)
 	loop.Every(ctx, idleLife, s.closeIdle)

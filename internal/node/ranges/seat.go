@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/rows"
-	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/window"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -21,6 +20,8 @@ const (
 	idleRenewal  = rows.SeatLife / 3
 	// maxIdleSeats bounds the seats that are kept with no stream. A machine that loads one training step after another soon has no stripe of the old ones.
 	maxIdleSeats = 4
+	// startTime is how long a new stream may take to open its files and to say what it will read.
+	startTime = time.Second
 )
 
 // seats has this machine's seat in each crowd.
@@ -29,6 +30,8 @@ type seats struct {
 	byID map[uint64]*Seat
 	// idle has the seats that no stream uses, the oldest first.
 	idle []*Seat
+	// taken is when a stream last began.
+	taken time.Time
 }
 
 // Seat is this machine's place among those that stream one release. Its methods are safe for concurrent use.
@@ -63,7 +66,7 @@ func (s *Service) TakeSeat(release uint64) *Seat {
 		}
 		all.byID[release] = seat
 	}
-	seat.streams++
+	seat.streams, all.taken = seat.streams+1, time.Now()
 	all.idle = slices.DeleteFunc(all.idle, func(other *Seat) bool { return other == seat })
 	all.mu.Unlock()
 	if renewals != nil {
@@ -119,7 +122,7 @@ func (seat *Seat) keep(ctx context.Context) {
 // renew asks the coordinator for the seat. The last view stays in use while there is no answer.
 func (seat *Seat) renew(ctx context.Context) (changed, idle bool) {
 	s, all := seat.service, &seat.service.seats
-	view, err := call.Coordinator(ctx, s.cfg.Calls, &wire.TakeSeat{Crowd: seat.id, Column: seat.column}) // Only this goroutine sets the column.
+	view, err := s.world.takeSeat(ctx, &wire.TakeSeat{Crowd: seat.id, Column: seat.column}) // Only this goroutine sets the column.
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if changed = err == nil && (!slices.Equal(view.Row, seat.view.Row) || !slices.Equal(view.Parent, seat.view.Parent)); changed {
@@ -138,19 +141,26 @@ func (seat *Seat) inStripe(key source.Key, piece int) bool {
 	return rows.Turn(key, piece)%rows.Width == seat.column-1
 }
 
-// nextRelay returns the first relay on a piece's route that has not been tried, or the zero address. It says whether that relay is in
-// this machine's own row, and returns a channel that is closed when the rows change.
-func (seat *Seat) nextRelay(key source.Key, piece int, forPeers bool, tried []wire.Addr) (_ wire.Addr, inRow bool, changed <-chan struct{}) {
-	s := seat.service
+// nextRelay returns the first relay on a piece's route that has not been tried, or the zero address. Sideways says that the relay
+// could not be asked on behalf of a peer. The channel is closed when the rows change.
+func (seat *Seat) nextRelay(key source.Key, piece int, forPeers bool, tried []wire.Addr) (_ wire.Addr, sideways bool, changed <-chan struct{}) {
+	s, turn := seat.service, rows.Turn(key, piece)
 	s.seats.mu.Lock()
 	view, changed := seat.view, seat.changed
 	s.seats.mu.Unlock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, relay := range rows.Route(view, s.cfg.Self, rows.Turn(key, piece), forPeers, s.isShunned) {
+	shunned := s.shunned()
+	for _, relay := range rows.Route(view, s.cfg.Self, turn, forPeers, func(a wire.Addr) bool { return slices.Contains(shunned, a) }) {
 		if !slices.Contains(tried, relay) {
-			return relay, slices.Contains(view.Row, relay), changed
+			column := slices.Index(view.Row, relay)
+			return relay, column >= 0 && column != turn%rows.Width, changed
 		}
 	}
 	return wire.Addr{}, false, changed
+}
+
+// starting reports whether some stream has begun so lately that it may have yet to say what it will read.
+func (all *seats) starting() bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return time.Since(all.taken) < startTime
 }

@@ -29,18 +29,15 @@ func (s *Service) serve(link wire.Link, m wire.Message) {
 			return
 		}
 		s.crowds.hear(link, m.Key)
-		upload(link, m, stored{s, m.Key, m.Midstates})
+		s.world.upload(link, m, stored{s, m.Key, m.Midstates})
 	case *wire.Cancel:
+		s.relays.cancel(link, m.ID)
 		transport.Cancel(link, m.ID)
 	case *wire.Demand:
 		link.Send(&wire.DemandReply{ID: m.ID, Crowded: s.crowds.add(link, m)})
 	case *wire.Complaint:
 		s.check(m.Key, m.Index)
 	}
-}
-
-func upload(link wire.Link, m *wire.Request, from transport.Source) {
-	transport.Upload(link, &wire.Piece{ID: m.ID, Key: m.Key, Index: m.Index, Offset: m.Offset, End: m.End}, from, transport.Coder{})
 }
 
 // serveSlowly answers a question that needs the disk. The link is not read while too many of those are under way.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // ErrAbsent means that the window lacks a piece, and will not fetch it for a peer.
@@ -46,4 +48,11 @@ func (w *Window) Has(name Name) bool {
 	piece, err := w.Peek(name)
 	piece.Release()
 	return err == nil
+}
+
+// Expects reports whether some reader has said which pieces of a file it will read, and has yet to close the file.
+func (w *Window) Expects(key source.Key) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.plans, func(p *Plan) bool { return p.files[key] })
 }

@@ -26,6 +26,8 @@ type Plan struct {
 
 	// pending has the steps that the reader has not finished. Each is in horizon or in later.
 	pending map[Name]*step
+	// files has those that have had steps, until they are forgotten.
+	files map[source.Key]bool
 	// horizon has the first steps, which are fetched ahead, and later the others. Both may still have steps that are finished.
 	horizon, later []*step
 	// ahead is the length of the pending pieces in horizon, and unstarted has those of their steps that have yet to be fetched.
@@ -51,7 +53,7 @@ type step struct {
 func (w *Window) NewPlan(group any) *Plan {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := &Plan{window: w, group: group, opened: time.Now(), pending: map[Name]*step{}}
+	p := &Plan{window: w, group: group, opened: time.Now(), pending: map[Name]*step{}, files: map[source.Key]bool{}}
 	w.plans = append(w.plans, p)
 	if w.review == nil {
 		w.review = time.AfterFunc(reviewPause, w.reviewTimes)
@@ -65,7 +67,7 @@ func (p *Plan) Expect(from Source, index int, bytes int64) {
 	w, name := p.window, from.Name(index)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p.lastRead = time.Now()
+	p.lastRead, p.files[name.Key] = time.Now(), true
 	if s := p.pending[name]; s != nil {
 		s.left += bytes
 		return
@@ -122,6 +124,7 @@ func (p *Plan) Forget(key source.Key) {
 			p.finish(s)
 		}
 	}
+	delete(p.files, key)
 	p.later = slices.DeleteFunc(p.later, (*step).finished)
 	p.window.advance()
 }
