@@ -68,6 +68,7 @@ type File struct {
 	// none to be before distrusted.
 	readBack   []time.Time
 	distrusted time.Time
+	imported   bool // it is a pack that [Reservation.ImportPack] has written
 	unread     bool // this process wrote the data, and has not read it back
 	spoilt     bool // the data is in doubt until it is checked again
 
@@ -270,7 +271,9 @@ func (f *File) close() error {
 	var err error
 	if empty && (f.stamp.Allocated == 0 || !f.store.Kept(f.key)) {
 		err = f.store.giveUp(f.key)
-	} else if errors.Is(f.Err(), ErrClosed) {
+	} else if sound := errors.Is(f.Err(), ErrClosed); sound && f.key.Kind == source.Draft {
+		f.store.proven.Store(f.key, f.table)
+	} else if sound {
 		err = f.flush()
 	}
 	f.markClean()

@@ -31,6 +31,7 @@
 //	fleet                 → machine…, fleet
 //
 // A file that was sent without its descriptor is asked for when it is needed, with borrow, which lent answers.
+// A bundle takes the place of sealed or placed for many small files.
 // A caller that watches its files is asked, once they are stored, which of them are untouched.
 // A caller that copies to another disk answers each sealed with a receipt.
 // A caller that has sent a plan is told a new one before anything changes, and answers that with keep.
@@ -76,6 +77,7 @@ type request struct {
 	Folder       string             `json:"folder,omitempty"`   // comes with Want: where the caller says that its copies will share blocks
 	Hold         *hold.Terms        `json:"hold,omitempty"`     // comes with Want
 	Receipts     bool               `json:"receipts,omitempty"` // comes with Want: the caller will answer each Sealed.Ticket
+	Bundles      bool               `json:"bundles,omitempty"`  // comes with Want: the caller takes bundles
 	Receipt      int64              `json:"receipt,omitempty"`
 	Keep         bool               `json:"keep,omitempty"`
 	Volumes      *volumesRequest    `json:"volumes,omitempty"`
@@ -108,6 +110,8 @@ type resolveRequest struct {
 	Token  string        `json:"token,omitempty"`
 	// Begun is as in [Client.Resume].
 	Begun source.Key `json:"begun,omitzero"`
+	// FilesApart is set if the caller understands FilesLength.
+	FilesApart bool `json:"files_apart,omitempty"`
 }
 
 type addRequest struct {
@@ -129,8 +133,10 @@ type reply struct {
 	Report       *inventory.Report `json:"report,omitempty"`
 	Waiting      string            `json:"waiting,omitempty"`
 	Resolved     *Resolved         `json:"resolved,omitempty"`
+	FilesLength  int               `json:"files_length,omitempty"` // comes with Resolved, if so many bytes follow that have its files
 	Progress     *status.File      `json:"progress,omitempty"`
 	Sealed       *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
+	Bundle       *bundleReply      `json:"bundle,omitempty"` // may be followed by its files' bytes
 	Placed       *Sealed           `json:"placed,omitempty"`
 	Held         *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
 	Volumes      *volumesReply     `json:"volumes,omitempty"`
@@ -192,6 +198,8 @@ type Addition struct {
 	// Watched is set by the client if it will answer AskUntouched, and Untouched by the server, for the node.
 	Watched   bool        `json:"watched,omitempty"`
 	Untouched func() bool `json:"-"`
+	// Frozen is set by a client that knows that nothing writes to the file.
+	Frozen bool `json:"-"`
 	// File is open throughout. If it is nil, Open is called each time that the node reads the file, and its caller closes that.
 	File *os.File                 `json:"-"`
 	Open func() (*os.File, error) `json:"-"`

@@ -13,13 +13,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/files"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
-	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // MaxAdditions bounds the files of one addition, as those of a hub's repository are bounded.
-const MaxAdditions = 100_000
+const MaxAdditions = source.MaxFiles
 
 // Recorder is a Node that keeps notes on what its callers have pulled.
 type Recorder interface {
@@ -56,7 +55,8 @@ func (x *exchange) resolve(ctx context.Context, target source.Target, token stri
 	})
 }
 
-func (x *exchange) pull(ctx context.Context, target source.Target, token string, begun source.Key) error {
+func (x *exchange) pull(ctx context.Context, asked resolveRequest) error {
+	target, token, begun := asked.Target, asked.Token, asked.Begun
 	// Parsing again leaves only the targets that a command line can express.
 	confined := target.Confined || !x.fromOperator() // An operator may be asking for someone else.
 	digest, glance := source.StatedDigest(target.URL), target.Glance
@@ -76,7 +76,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		return err
 	}
 	defer release()
-	x.tellListing(ctx, &Resolved{x.withRoots(listing), remembered})
+	x.tellListing(ctx, &Resolved{x.withRoots(listing), remembered}, asked.FilesApart)
 	r, err := x.next(ctx)
 	defer closeIfAny(r.file)
 	if err != nil {
@@ -87,13 +87,14 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	if wantErr != nil || haveErr != nil || target.Glance || len(want) == 0 && (len(have) == 0 || r.Hold != nil) {
 		return errUnexpected
 	}
-	update := func(f status.File) { x.tell(reply{Progress: &f}) }
-	fetch := func(sealed func(Sealed, string) error) error {
-		return x.node.Fetch(ctx, target, listing, want, token, update, sealed)
-	}
+	fetch := x.fetcher(ctx, target, listing, want, token, r.Bundles)
 	recorder, records := x.node.(Recorder)
 	placed, err := chosen(r.Copies, listing)
-	if err := errors.Join(err, checkChoice(slices.Concat(want, have))); err != nil {
+	all := want
+	if len(have) > 0 {
+		all = slices.Concat(have, want)
+	}
+	if err := errors.Join(err, checkChoice(all)); err != nil {
 		return err
 	}
 	if r.Stream != nil {
@@ -110,7 +111,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	}
 	noteRelease := func() {
 		if records && len(have) > 0 {
-			recorder.NoteRelease(ctx, target, listing, slices.Concat(have, want), token)
+			recorder.NoteRelease(ctx, target, listing, all, token)
 		}
 	}
 	if len(want) == 0 {
@@ -118,7 +119,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		return nil
 	}
 	if uid, err := x.user(); err == nil && records && r.Folder != "" && len(r.Folder) <= unix.PathMax {
-		recorder.NoteDelivery(uid, r.Folder, slices.Concat(have, want))
+		recorder.NoteDelivery(uid, r.Folder, all)
 	}
 	var links *handoff
 	if !r.NoLinks {
@@ -139,16 +140,22 @@ func (x *exchange) sendAll(ctx context.Context, fetch fetcher, files int, withRe
 	placing, stop := x.readReceipts(ctx)
 	defer stop()
 	var sent atomic.Int64
-	err := fetch(func(s Sealed, path string) error {
-		number := sent.Add(1)
-		if number == int64(files) {
+	count := func(more int) (number int64) {
+		if number = sent.Add(int64(more)); number == int64(files) {
 			beforeLast()
 		}
+		return number
+	}
+	err := fetch(func(s Sealed, path string) error {
+		number := count(1)
 		if !withReceipts {
 			return send(s, path)
 		}
 		s.Ticket = number
 		return placing.await(ctx, number, func() error { return send(s, path) })
+	}, func(indexes []int, records []storage.Record, contents [][]byte) error {
+		count(len(indexes))
+		return x.sendBundle(newBundleReply(indexes, records), contents)
 	})
 	if err == nil { // Returning would remove the handoff.
 		<-ctx.Done()
@@ -159,9 +166,18 @@ func (x *exchange) sendAll(ctx context.Context, fetch fetcher, files int, withRe
 // unlinked returns those of some files that will not be links.
 func (x *exchange) unlinked(files []source.Entry, links *handoff) []source.Entry {
 	recorder, records := x.node.(Recorder)
-	return slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool {
+	return without(files, func(e source.Entry) bool {
 		return records && links != nil && IsWeights(e) && (!recorder.WillCopy(e.Key) || links.carrier(e.Key) != "")
 	})
+}
+
+// without returns those of some files that do not match. The result may be the list itself, which can be long.
+func without(files []source.Entry, matches func(source.Entry) bool) []source.Entry {
+	first := slices.IndexFunc(files, matches)
+	if first < 0 {
+		return files
+	}
+	return slices.Concat(files[:first], slices.DeleteFunc(slices.Clone(files[first+1:]), matches))
 }
 
 // withRoots adds to a listing the roots of the stored files whose keys do not fix their content. A copy that the caller has
@@ -182,10 +198,10 @@ func (x *exchange) withRoots(l source.Listing) source.Listing {
 }
 
 // tellListing sends a listing, once the user's other callers have read enough of theirs.
-func (x *exchange) tellListing(ctx context.Context, r *Resolved) {
+func (x *exchange) tellListing(ctx context.Context, r *Resolved, filesApart bool) {
 	if release, err := x.account.reserve(ctx, r.Listing.ReplyBytes()); err == nil {
 		defer release()
-		x.tell(reply{Resolved: r})
+		x.sendListing(r, filesApart)
 	}
 }
 
@@ -206,7 +222,7 @@ func chosen(indexes []int, listing source.Listing) (files []source.Entry, _ erro
 }
 
 func (x *exchange) sendSealed(ctx context.Context, s Sealed, path string, links *handoff, private bool) error {
-	file, err := vfs.OpenFile(path, os.O_RDONLY, 0)
+	file, err := x.openSealed(path)
 	if err != nil {
 		return errcode.New(errcode.Disk, "the node cannot open its copy of %s: %w", s.Entry.Path, err)
 	}

@@ -101,8 +101,9 @@ type Coordinator struct {
 	// slowBelow is the last coordinator's threshold for a slow uplink, or zero.
 	slowBelow int64
 
-	now    time.Time // of the input being handled
-	urgent bool      // something has happened that should not wait for a tick
+	now     time.Time // of the input being handled
+	planned time.Time // of the last round of planning
+	urgent  bool      // something has happened that should not wait for a tick
 }
 
 // New starts a coordinator. Inherited is this node's copy of the last coordinator's budget, and may be empty.
@@ -139,6 +140,16 @@ func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
 	c.tracker.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
 	c.tracker.Credit(replica, c.members())
 	c.table.Shun(c.now, replica.Shunned...)
+	for m := range c.roster.All() {
+		c.settleInheritedLeases(m)
+	}
+}
+
+// settleInheritedLeases lets a member's own word replace an earlier coordinator's leases to it, if that can be relied on.
+func (c *Coordinator) settleInheritedLeases(m *membership.Entry) {
+	if c.coverage.Accounts(m) {
+		c.table.Book().Accounted(wire.Tag(c.tracker.Member(m.Addr).Rank))
+	}
 }
 
 func (c *Coordinator) members() (addrs []wire.Addr) {
@@ -241,6 +252,9 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.urgent = true
 	c.reviewPaused(now)
 	c.probe(now)
+	for _, m := range c.table.Watched() {
+		c.roster.Watch(now, m.Addr)
+	}
 	c.lookups.SetRegrouping(c.regrouping(now))
 	c.answerDownloads(now)
 	c.reviewSearches()
@@ -269,7 +283,7 @@ func (c *Coordinator) Flush(now time.Time) {
 	c.now = now
 	c.applyRosterChanges()
 	if c.urgent {
-		c.urgent = false
+		c.urgent, c.planned = false, now
 		c.plan(now)
 	}
 	c.tracker.SendRequests(c.send)
@@ -284,6 +298,7 @@ func (c *Coordinator) dispatch(now time.Time) {
 	if first == 0 || !c.coverage.TermAcknowledged() {
 		return
 	}
+	c.table.UnheardFetchers(now, func(m *availability.Member) { c.roster.Prompt(now, m.Addr) })
 	if round := c.replicas.confirmed(); first <= round && c.roster.Blocked(now) == "" {
 		c.table.Dispatch(now, round)
 	}
@@ -293,12 +308,12 @@ func (c *Coordinator) dispatch(now time.Time) {
 // later, by dispatch.
 func (c *Coordinator) plan(now time.Time) {
 	successors := c.replicas.candidates()
-	if c.replicas.dismiss(successors) {
+	if c.replicas.dismiss(successors, c.table.NewRound) {
 		c.coverage.ReplicaLost()
 	}
 	c.coverage.Review(now, c.table.Book())
 	c.table.Book().SetReturning(c.roster.Returning(now))
-	situation := lease.Situation{Blocked: c.roster.Blocked(now), Succession: []wire.Addr{c.cfg.Self}}
+	situation := lease.Situation{Blocked: c.roster.Blocked(now), Succession: []wire.Addr{c.cfg.Self}, ListingShared: c.lookups.Shared()}
 	for _, m := range successors {
 		situation.Succession = append(situation.Succession, m.Addr)
 	}

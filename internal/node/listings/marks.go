@@ -26,10 +26,7 @@ func (g *gate) exposing(err error) error {
 	return nil
 }
 
-func (g *gate) isWhole(key source.Key) bool {
-	record, _ := g.store.Record(key)
-	return record.Sealed
-}
+func (g *gate) isWhole(key source.Key) bool { return g.store.IsSealed(key) }
 
 // markFetching marks the files that are about to be fetched from a private source. Anyone can list any digest, so a listing
 // says nothing about a file that is here already.
@@ -44,6 +41,17 @@ func (g *gate) markTwin(key, twin source.Key) error {
 		return nil
 	}
 	return g.exposing(errors.Join(g.ledger.MarkPrivate(keys, owners...), g.ledger.Belong(keys, g.ledger.Belongs(twin)...)))
+}
+
+// markPacked passes a pack's owners on to the files that it brings. From then on those files' marks speak for the pack.
+func (g *gate) markPacked(pack source.Key, all, fresh []source.Key) error {
+	if owners := g.ledger.Owners(pack); len(owners) > 0 {
+		if err := g.exposing(g.ledger.MarkPrivate(fresh, owners...)); err != nil {
+			return err
+		}
+	}
+	g.ledger.MarkPacked(pack, all)
+	return nil
 }
 
 // importing returns the context for an import of whole files, which belong to a private source from their first byte.
