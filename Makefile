@@ -53,7 +53,7 @@ lint: ## Check formatting, layering and likely bugs
 	$(LINT) run
 
 # The Python files that are not named here are older than these checks.
-PYTHON := python tests/loop tests/models tests/python internal/cli/job
+PYTHON := python tests/loop tests/models tests/python tests/streams internal/cli/job
 
 lint-python: ## Check PYTHON with ruff and mypy, from the environment in tests/models/environment.yml
 	ruff check --no-cache $(PYTHON)

@@ -95,7 +95,9 @@ def status() -> Any:
 
 def cpu_seconds(daemons: list[int]) -> list[float]:
     """Return what each daemon has used, and then this program with its commands."""
-    fields = [Path(f"/proc/{p}/stat").read_text().split(")")[1].split() for p in daemons]
+    fields = [
+        Path(f"/proc/{p}/stat").read_text().split(")")[1].split() for p in daemons
+    ]
     own = resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN
     used = [(int(f[11]) + int(f[12])) / os.sysconf("SC_CLK_TCK") for f in fields]
     return [*used, sum(sum(resource.getrusage(who)[:2]) for who in own)]
@@ -150,6 +152,10 @@ def start_s3(stack: ExitStack, program: str, shared: Path) -> int:
         RUNAI_STREAMER_S3_USE_VIRTUAL_ADDRESSING="0",
     )
     secret = os.environ["AWS_SECRET_ACCESS_KEY"]
+    for path in (
+        shared / "bucket"
+    ).iterdir():  # The server keeps an object's ETag here.
+        os.setxattr(path, "user.etag", b'"' + os.urandom(16).hex().encode() + b'"')
     options = ["--port", S3, "--access", "root", "--secret", secret, "--keep-alive"]
     return stack.enter_context(started(program, *options, "--quiet", "posix", shared))
 

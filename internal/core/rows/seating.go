@@ -11,7 +11,7 @@ import (
 const (
 	// SeatLife is how long a seat stays taken after its machine last asked for it.
 	SeatLife = 30 * time.Second
-	// children is how many rows one row feeds. Each adds a Width-th of a copy to what its machines send.
+	// children is how many rows one row usually feeds. Each adds a Width-th of a copy to what its machines send.
 	children = 2
 	// maxSeats bounds the seats of all crowds together. Further machines read from the holders.
 	maxSeats = 1 << 16
@@ -107,12 +107,17 @@ func (c *crowd) add(machine wire.Addr, rack string, column int) {
 	c.seats[machine] = &seat{row: r, column: column}
 }
 
-// adopter returns the parent of a new row: the first row of its rack that can feed another, or else the first such row anywhere.
+// adopter returns the parent of a new row. That is the first row of its rack that can feed another, or else the rack's last row, since
+// uplinks are scarcer than ports. The first row of a rack gets the first row anywhere that can feed another.
 func (c *crowd) adopter(rack string) (parent *row) {
-	for _, r := range slices.Backward(c.rows) {
-		if r.children < children && (parent == nil || r.rack == rack || parent.rack != rack) {
-			parent = r
-		}
+	hasRoom := func(r *row) bool { return r.children < children }
+	own := slices.DeleteFunc(slices.Clone(c.rows), func(r *row) bool { return r.rack != rack })
+	if i := slices.IndexFunc(own, hasRoom); i >= 0 {
+		parent = own[i]
+	} else if len(own) > 0 {
+		parent = own[len(own)-1]
+	} else if i := slices.IndexFunc(c.rows, hasRoom); i >= 0 {
+		parent = c.rows[i]
 	}
 	if parent != nil {
 		parent.children++
