@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 from kettle._arrays import is_torch, place
 from kettle._command import KettleError, flags
+from kettle._copier import Copier
 from kettle._safetensors import INVALID, Choice, Tensor, read_header
 from kettle._stream import Planner, Stream, Wanted, run
 
@@ -109,6 +110,7 @@ class Release:
         It raises KettleError(3) if the release lacks one, unless that is tied to one
         that it has. After any error, `state` may have some old and some new values.
         """
+        state = dict(state)  # The copier relies on this to keep the values alive.
         found: set[str] = set()
 
         def choose(name: str, shape: tuple[int, ...]) -> Choice:
@@ -136,12 +138,13 @@ class Release:
                 block = tensor.rows(start, min(start + count, tensor.shape[0]))
                 yield (block, into[start : start + count]), block
 
-        for (tensor, into), buffer in self._tensors(choose, divide):
-            if is_torch(into):
-                into.copy_(tensor.array(buffer, "pt"))
-            else:
-                into[...] = tensor.array(buffer, "numpy")
-            del buffer
+        copier = Copier()
+        try:
+            for (tensor, into), buffer in self._tensors(choose, divide):
+                copier.copy(tensor, buffer, into)
+                del buffer
+        finally:
+            copier.finish()
         loaded = {place(state[name]) for name in found}
         absent = [name for name in state if place(state[name]) not in loaded]
         if absent:

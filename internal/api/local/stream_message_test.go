@@ -13,10 +13,22 @@ func FuzzAnExtentIsPackedFromItsParts(f *testing.F) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(file)
 	size := int64(len(file))
 	for _, e := range [][4]int64{
-		{0, size, size, 1}, {size - 1, 1, 1, 1}, {9, 1000, 4096, 1200}, {partLength - 5, 10, 2 * partLength, 3}, {3, 1, 2, 600_000},
-		{0, partLength, partLength, 5}, {7, partLength + 9, 2 * partLength, 2}, {0, 512, partLength, 6},
-		{0, size + 1, size + 1, 1}, {-1, 5, 5, 1}, {0, 0, 0, 1}, {0, 5, 4, 2}, {0, 5, 5, 0}, {math.MaxInt64, 1, 1, 1},
-		{0, 1, math.MaxInt64, 2}, {0, 1 << 20, 1 << 20, 1 << 44},
+		{0, size, size, 1},
+		{size - 1, 1, 1, 1},
+		{9, 1000, 4096, 1200},
+		{partLength - 5, 10, 2 * partLength, 3},
+		{3, 1, 2, 600_000},
+		{0, partLength, partLength, 5},
+		{7, partLength + 9, 2 * partLength, 2},
+		{0, 512, partLength, 6},
+		{0, size + 1, size + 1, 1},
+		{-1, 5, 5, 1},
+		{0, 0, 0, 1},
+		{0, 5, 4, 2},
+		{0, 5, 5, 0},
+		{math.MaxInt64, 1, 1, 1},
+		{0, 1, math.MaxInt64, 2},
+		{0, 1 << 20, 1 << 20, 1 << 44},
 	} {
 		f.Add(e[0], e[1], e[2], e[3], uint32(70_001))
 	}
