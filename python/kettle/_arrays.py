@@ -66,7 +66,7 @@ def copy_all(pairs: Iterable[tuple[Any, Any]]) -> None:
     in_use = []  # The threads have only addresses.
     with ThreadPoolExecutor(threads) as pool:
         for into, source in pairs:
-            if into.nbytes > BLOCK // 64 and (ends := _addresses(into, source)):
+            if into.nbytes > BLOCK // 64 and (ends := addresses(into, source)):
                 in_use.append((into, source))
                 for at in range(0, into.nbytes, BLOCK):
                     size = min(BLOCK, into.nbytes - at)
@@ -77,8 +77,10 @@ def copy_all(pairs: Iterable[tuple[Any, Any]]) -> None:
                 into[...] = source
 
 
-def _addresses(into: Any, source: Any) -> tuple[int, int] | None:
+def addresses(into: Any, source: Any) -> tuple[int, int] | None:
     """Return where two values begin, if a copy of their bytes is a copy of them."""
+    if not is_torch(into) and not into.flags.writeable:
+        return None
     ends = _address(into), _address(source)
     return ends if all(ends) and into.dtype == source.dtype else None
 

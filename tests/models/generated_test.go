@@ -23,7 +23,7 @@ func TestRealClientsLoadAGeneratedModel(t *testing.T) {
 	if out, err := generate.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	for name, test := range map[string]func(*site){"transformers": throughASite, "llama.cpp": withLlama, "ranges": readAStage} {
+	for name, test := range map[string]func(*site){"transformers": throughASite, "llama.cpp": withLlama, "ranges": readAStage, "stream": byStream} {
 		t.Run(name, func(t *testing.T) { test(newSite(t, generated, python, folder)) })
 	}
 }
@@ -56,6 +56,21 @@ func withLlama(s *site) {
 	}
 	if sent, size := s.Hub.Sent(cluster.Site), s.sizeOf("*.gguf"); sent < size || sent > size*13/10 {
 		s.Errorf("the hub sent %d bytes for a file of %d", sent, size)
+	}
+}
+
+// byStream loads the model on one machine from the hub, and then on another that has no room for a shard.
+func byStream(s *site) {
+	want := s.output("from files", s.user("HF_ENDPOINT="+s.hub, "HF_HUB_DISABLE_XET=1"), s.infer...)
+	source, err := filepath.Abs("../../python")
+	s.Must(err)
+	for _, quota := range []string{"0", "4MiB"} {
+		n := s.user().Serve("--hub", s.hub, "--quota", quota)
+		s.Settle()
+		u := s.user("KETTLE_DATA="+n.Data, "PYTHONPATH="+source, "PATH="+filepath.Dir(n.Command("kettle").Path), "HF_HUB_OFFLINE=1")
+		if got := s.output("by stream, with a quota of "+quota, u, append(s.infer, "--stream")...); got != want || want == "" {
+			s.Errorf("with a quota of %s the output is %s, and from files %s", quota, got, want)
+		}
 	}
 }
 

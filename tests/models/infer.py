@@ -3,7 +3,11 @@
 import hashlib
 import json
 import sys
+import tempfile
 from collections.abc import Iterable
+from importlib import import_module
+from pathlib import Path
+from typing import Any
 
 import torch
 import transformers
@@ -18,13 +22,30 @@ def digest(tensors: Iterable[torch.Tensor]) -> str:
     return total.hexdigest()
 
 
+def from_files(name: str) -> tuple[Any, Any]:
+    architecture = transformers.AutoConfig.from_pretrained(name).architectures[0]
+    model = getattr(transformers, architecture).from_pretrained(name)
+    return transformers.AutoTokenizer.from_pretrained(name), model
+
+
+def by_stream(name: str) -> tuple[Any, Any]:
+    """Make the model with random weights, and then stream its own into it."""
+    kettle = import_module("kettle")
+    with kettle.open(name) as release, tempfile.TemporaryDirectory() as folder:
+        for path in release.files:
+            if "/" not in path and path.endswith((".json", ".txt", ".model")):
+                Path(folder, path).write_bytes(release.read(path))
+        config = transformers.AutoConfig.from_pretrained(folder)
+        model = getattr(transformers, config.architectures[0])._from_config(config)
+        release.load_into(model.eval().state_dict())
+        return transformers.AutoTokenizer.from_pretrained(folder), model
+
+
 def main(name: str) -> None:
     # One thread adds in one order. Nothing is seeded, so a weight that was not loaded differs between runs.
     torch.set_num_threads(1)
     torch.set_grad_enabled(False)
-    tokenizer = transformers.AutoTokenizer.from_pretrained(name)
-    architecture = transformers.AutoConfig.from_pretrained(name).architectures[0]
-    model = getattr(transformers, architecture).from_pretrained(name)
+    tokenizer, model = (by_stream if "--stream" in sys.argv else from_files)(name)
     inputs = tokenizer(PROMPT, return_tensors="pt")
     decoder = (
         {"decoder_input_ids": inputs["input_ids"]}

@@ -33,6 +33,9 @@ func TestTransformersGivesTheSameOutputThroughASite(t *testing.T) {
 		t.Run(model, func(t *testing.T) {
 			throughASite(newSite(t, model, os.Getenv("MODELS_PYTHON"), os.Getenv("MODELS_HUB")))
 		})
+		t.Run(model+" by stream", func(t *testing.T) {
+			byStream(newSite(t, model, os.Getenv("MODELS_PYTHON"), os.Getenv("MODELS_HUB")))
+		})
 	}
 }
 

@@ -10,11 +10,10 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import kettle
 import numpy
 import torch
 from safetensors.torch import save
-
-import kettle
 
 
 def add(files: dict[str, bytes]) -> str:

@@ -11,9 +11,8 @@ import sys
 from pathlib import Path
 from typing import Any
 
-from safetensors.numpy import load_file
-
 import kettle
+from safetensors.numpy import load_file
 
 parser = argparse.ArgumentParser()
 parser.add_argument("target")

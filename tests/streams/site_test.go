@@ -36,11 +36,13 @@ var noDisk = []string{"--quota", "4MiB", "--memory", "64MiB"}
 type site struct {
 	*cluster.Cluster
 	python, folder string
+	// token is what the users have.
+	token string
 }
 
 // newSite starts some machines that have the model. Change, if set, changes its repository.
 func newSite(t *testing.T, holders int, change func(*hub.Repo)) *site {
-	s := &site{python: os.Getenv("HUB_PYTHON"), folder: t.TempDir()}
+	s := &site{python: os.Getenv("HUB_PYTHON"), folder: t.TempDir(), token: token}
 	if s.python == "" {
 		cluster.Missing(t, "HUB_PYTHON; see doc.go")
 	}
@@ -89,7 +91,7 @@ func (s *site) on(n *cluster.Node) cluster.User {
 	source, err := filepath.Abs("../../python")
 	s.Must(err)
 	return s.Me().With("KETTLE_DATA="+n.Data, "PATH="+filepath.Dir(n.Command("kettle").Path)+":"+os.Getenv("PATH"), "PYTHONPATH="+source,
-		"PYTHONDONTWRITEBYTECODE=1", "OMP_NUM_THREADS=1", "HF_TOKEN="+token)
+		"PYTHONDONTWRITEBYTECODE=1", "OMP_NUM_THREADS=1", "HF_TOKEN="+s.token)
 }
 
 func (s *site) script(name string) string {

@@ -22,11 +22,10 @@ from importlib import import_module
 from pathlib import Path
 from typing import Any
 
+import kettle
 import numpy
 import torch
 from safetensors.torch import load_file, save_file
-
-import kettle
 
 MODEL, HUB, S3 = "org/model", "127.74.0.1:18080", "127.74.0.1:19000"
 HIDDEN, INNER, KEYS, WORDS = 4096, 14336, 1024, 32000

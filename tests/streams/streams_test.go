@@ -160,17 +160,30 @@ func TestAPublishedReleaseIsStreamedByNameAndByIdentifier(t *testing.T) {
 
 func TestAMachineWithNoDaemonStreamsFromTheOrigin(t *testing.T) {
 	s := newSite(t, 0, nil)
-	alone := s.on(s.join()).With("KETTLE_DATA="+filepath.Join(t.TempDir(), "data"), "KETTLE_HUB="+s.Hub.URL(cluster.Site))
-	s.load(alone, 0, model)
+	n := s.join()
+	n.Stop()
+	n.Data = filepath.Join(t.TempDir(), "data")
+	s.load(s.on(n).With("KETTLE_HUB="+s.Hub.URL(cluster.Site)), 0, model)
 }
 
 func private(r *hub.Repo) { r.Access, r.Tokens = hub.Private, []string{token} }
 
 func TestPiecesInMemoryAreNoAccess(t *testing.T) {
 	s := newSite(t, 1, private)
-	user := s.on(s.join())
-	s.load(user, 0, model)
+	n := s.join()
+	s.load(s.on(n), 0, model)
+	s.token = "stranger"
 	for _, target := range []string{model, model + "@" + s.Hub.Versions(model, hub.DefaultBranch)[0].Commit} {
-		s.load(user.With("HF_TOKEN=stranger"), 3, target)
+		s.load(s.on(n), 3, target)
 	}
+}
+
+func TestAStreamLosesAccessWithinAMinute(t *testing.T) {
+	s := newSite(t, 1, private)
+	fromDisk, fromHolder := s.begin(s.Nodes[0], 1), s.begin(s.join(), 1)
+	fromDisk.step()
+	fromHolder.step()
+	s.Hub.SetAccess(model, hub.Private, "another")
+	time.Sleep(time.Minute)
+	finish(3, fromDisk, fromHolder)
 }
