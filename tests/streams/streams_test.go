@@ -19,7 +19,7 @@ import (
 func TestEachMethodOfARelease(t *testing.T) {
 	s := newSite(t, 0, nil)
 	other := s.join()
-	s.on(s.join(noDisk...)).Run(0, s.python, s.script("calls.py"), other.Data)
+	s.on(s.join(noDisk...)).Run(0, s.python, s.script("methods.py"), other.Data)
 }
 
 func TestASliceMovesLittleElseAndNothingIsStored(t *testing.T) {
