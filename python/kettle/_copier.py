@@ -23,20 +23,23 @@ class Copier:
 
     def __init__(self) -> None:
         self._threads = ThreadPoolExecutor(THREADS, "kettle")
-        self._copies: deque[Future[object]] = deque()
+        self._copies: deque[Future[int]] = deque()
 
     def copy(self, tensor: Tensor, buffer: Any, into: Any) -> None:
         """Begin to copy a buffer into an array of the tensor's shape."""
         source = tensor.array(buffer, framework(into))
-        if len(buffer) >= MIN_SHARED and (ends := addresses(into, source)):
+        ends = addresses(into, source)
+        if ends is None and is_torch(into):
+            into.copy_(source)
+        elif ends is None:
+            into[...] = source
+        elif len(buffer) < MIN_SHARED:
+            ctypes.memmove(ends[0], buffer, len(buffer))
+        else:
             if len(self._copies) == THREADS:
                 self._copies.popleft().result()
             copy = self._threads.submit(ctypes.memmove, ends[0], buffer, len(buffer))
             self._copies.append(copy)
-        elif is_torch(into):
-            into.copy_(source)
-        else:
-            into[...] = source
 
     def finish(self) -> None:
         """Wait for the copies. Their arrays must stay alive until then."""

@@ -49,7 +49,9 @@ def make_model(folder: Path, layers: int, shard_bytes: int) -> Tensors:
         for n in range(layers)
         for name, shape in LAYER.items()
     }
-    bits, shard, truth = numpy.random.SFC64(), {}, {}
+    bits = numpy.random.SFC64()
+    shard: Tensors = {}
+    truth: Tensors = {}
     for count, (name, shape) in enumerate(shapes.items(), 1):
         words = bits.random_raw(int(numpy.prod(shape)) // 4)
         shard[name] = torch.from_numpy(words).view(torch.bfloat16).view(shape)
@@ -196,6 +198,7 @@ def main() -> None:
                     (pull if way == "stored" else stream)(into, disk / "reader")
                 for tensor in into.values():
                     tensor.zero_()
+                time.sleep(0.3)  # Torch's threads spin for 0.2 s.
                 daemons = [server if way == "runai" else holder, reader]
                 before, began = cpu_seconds(daemons), time.perf_counter()
                 WAYS[way](into, disk / "reader")

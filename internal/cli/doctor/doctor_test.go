@@ -42,7 +42,7 @@ type machine struct {
 
 func newMachine(t *testing.T) *machine {
 	m := &machine{t: t, key: auth.NewKey(), congestion: "bbr", Settings: config.Settings{
-		LogLevel: "info", LogFormat: "text",
+		Memory: config.DefaultMemory, LogLevel: "info", LogFormat: "text",
 		Data: t.TempDir(), Site: "oslo", Listen: freeAddr().String(), KeyFile: filepath.Join(t.TempDir(), "key"),
 		KeepFree: config.Space{Size: 1},
 	}}

@@ -73,6 +73,9 @@ func (p *Pieces) Name(index int) window.Name {
 // InStripe implements window.Source.
 func (p *Pieces) InStripe(index int) bool { return p.seat.inStripe(p.key, index) }
 
+// InCompany implements window.Source.
+func (p *Pieces) InCompany() bool { return p.seat.inCompany.Load() }
+
 // Fetch implements window.Source. It tries the piece's relays, and then the holders.
 func (p *Pieces) Fetch(ctx context.Context, index int, order uint64) (window.Piece, error) {
 	p.service.relays.offer(p)

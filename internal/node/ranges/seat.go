@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/rows"
@@ -41,6 +42,8 @@ type Seat struct {
 	// nudge asks for a renewal, and giveUp ends them.
 	nudge  chan struct{}
 	giveUp context.CancelFunc
+	// inCompany is set while view has another machine.
+	inCompany atomic.Bool
 
 	streams int
 	// left is when the last stream ended.
@@ -127,6 +130,7 @@ func (seat *Seat) renew(ctx context.Context) (changed, idle bool) {
 	defer all.mu.Unlock()
 	if changed = err == nil && (!slices.Equal(view.Row, seat.view.Row) || !slices.Equal(view.Parent, seat.view.Parent)); changed {
 		close(seat.changed)
+		seat.inCompany.Store(slices.ContainsFunc(slices.Concat(view.Row, view.Parent), func(a wire.Addr) bool { return a.IsValid() && a != s.cfg.Self }))
 		seat.view, seat.column, seat.changed = view, slices.Index(view.Row, s.cfg.Self)+1, make(chan struct{})
 	}
 	if idle = seat.streams == 0; idle && ctx.Err() == nil && time.Since(seat.left) > window.Life {

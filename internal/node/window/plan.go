@@ -26,7 +26,7 @@ type Plan struct {
 
 	// pending has the steps that the reader has not finished. Each is in horizon or in later.
 	pending map[Name]*step
-	// files has those that have had steps, until they are forgotten.
+	// files has those that have had steps, until they are forgotten. It is nil until the first step.
 	files map[source.Key]bool
 	// horizon has the first steps, which are fetched ahead, and later the others. Both may still have steps that are finished.
 	horizon, later []*step
@@ -53,7 +53,7 @@ type step struct {
 func (w *Window) NewPlan(group any) *Plan {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := &Plan{window: w, group: group, opened: time.Now(), pending: map[Name]*step{}, files: map[source.Key]bool{}}
+	p := &Plan{window: w, group: group, opened: time.Now(), lastRead: time.Now(), pending: map[Name]*step{}}
 	w.plans = append(w.plans, p)
 	if w.review == nil {
 		w.review = time.AfterFunc(reviewPause, w.reviewTimes)
@@ -67,6 +67,9 @@ func (p *Plan) Expect(from Source, index int, bytes int64) {
 	w, name := p.window, from.Name(index)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if p.files == nil {
+		p.files = map[source.Key]bool{}
+	}
 	p.lastRead, p.files[name.Key] = time.Now(), true
 	if s := p.pending[name]; s != nil {
 		s.left += bytes
@@ -74,7 +77,7 @@ func (p *Plan) Expect(from Source, index int, bytes int64) {
 	}
 	s := &step{source: from, name: name, left: bytes}
 	p.pending[name], p.later = s, append(p.later, s)
-	if p.ahead < w.reach() {
+	if len(p.later) == 1 && p.ahead < w.reach(s) {
 		w.advance()
 	}
 }
@@ -94,7 +97,7 @@ func (p *Plan) Read(ctx context.Context, from Source, index int, bytes int64) (P
 	e := w.want(from, name)
 	p.reads++
 	piece, err := w.await(ctx, e, func() error {
-		if !p.tooEarly(name) {
+		if p.pending[name] == nil || !p.tooEarly(name) {
 			w.start(e, true)
 		}
 		return w.ctx.Err()
@@ -157,7 +160,13 @@ func (p *Plan) leaveHorizon(s *step) {
 }
 
 // reach is how many bytes are fetched ahead of one reader.
-func (w *Window) reach() int64 { return w.capacity * 3 / 8 }
+func (w *Window) reach(next *step) int64 {
+	most := w.capacity * 3 / 8
+	if next.source.InCompany() {
+		return most
+	}
+	return min(max(loneReach, lonePieces*next.name.Key.Layout().PieceLength), most)
+}
 
 // stalled reports whether the reader has stopped for a reason of its own, or for a companion that is not moving either.
 func (p *Plan) stalled() bool {
@@ -168,12 +177,13 @@ func (p *Plan) stalled() bool {
 	return p.reads == 0 || !slices.ContainsFunc(p.horizon, fetching)
 }
 
-// tooEarly reports whether a companion wants a piece, but has yet to come near it.
+// tooEarly reports whether a companion has yet to come near a piece that it wants, or to say what it wants.
 func (p *Plan) tooEarly(name Name) bool {
 	return slices.ContainsFunc(p.window.plans, func(other *Plan) bool {
 		companion := other != p && other.group == p.group && other.opened.Sub(p.opened).Abs() < together
 		s := other.pending[name]
-		return companion && s != nil && s.entry == nil && !other.stalled()
+		mayWant := s != nil && s.entry == nil || other.files == nil
+		return companion && mayWant && !other.stalled()
 	})
 }
 
@@ -196,7 +206,7 @@ func (p *Plan) extend() {
 	for len(p.horizon) > 0 && p.horizon[0].finished() {
 		p.horizon = p.horizon[1:]
 	}
-	for ; len(p.later) > 0 && p.ahead < p.window.reach(); p.later = p.later[1:] {
+	for ; len(p.later) > 0 && p.ahead < p.window.reach(p.later[0]); p.later = p.later[1:] {
 		if s := p.later[0]; !s.finished() {
 			s.entry, p.ahead = p.window.want(s.source, s.name), p.ahead+s.name.length()
 			p.horizon, p.unstarted = append(p.horizon, s), append(p.unstarted, s)

@@ -20,6 +20,11 @@ const (
 	Life = 10 * time.Minute
 	// reviewPause spaces the checks of what depends on time, while any plan is open.
 	reviewPause = 100 * time.Millisecond
+	// Memory that is touched for the first time can cost several times what fetching into it does. So a machine that streams alone fetches
+	// only loneReach, or lonePieces if that is more, ahead of a reader. It keeps loneReach of the pieces that have been read, and as much again
+	// for each second of the stream, for readers that start later. journal/a-window-in-memory.md has the figures.
+	loneReach  = 128 << 20
+	lonePieces = 32
 )
 
 // Name identifies a piece, and what it has been checked against. Readers that expect different hashes share nothing.
@@ -39,6 +44,8 @@ type Source interface {
 	Fetch(ctx context.Context, index int, order uint64) (Piece, error)
 	// InStripe reports whether other machines will look for a piece on this one, long after its own readers have passed it.
 	InStripe(index int) bool
+	// InCompany reports whether other machines are streaming the file too.
+	InCompany() bool
 }
 
 // Window is one machine's pieces in memory. Its methods are safe for concurrent use.
@@ -196,6 +203,9 @@ func (w *Window) start(e *entry, urgent bool) bool {
 	if w.ctx.Err() != nil || !urgent && w.wanted+length > w.capacity/2 {
 		return false
 	}
+	if w.spent.bytes > w.worthKeeping(e.source) {
+		w.evict(w.spent.oldest())
+	}
 	for w.used > 0 && w.used+length > w.capacity {
 		switch {
 		case w.spent.bytes > 0:
@@ -221,6 +231,14 @@ func (w *Window) start(e *entry, urgent bool) bool {
 		w.review = time.AfterFunc(reviewPause, w.reviewTimes)
 	}
 	return true
+}
+
+// worthKeeping returns how much of the pieces that have been read should stay, if a new piece would otherwise take new memory.
+func (w *Window) worthKeeping(from Source) int64 {
+	if len(w.plans) == 0 || from.InCompany() {
+		return w.capacity
+	}
+	return int64(loneReach * (1 + time.Since(w.plans[0].opened).Seconds()))
 }
 
 func (w *Window) finish(e *entry, f *fetch, piece Piece, err error) {

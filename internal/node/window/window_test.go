@@ -37,6 +37,7 @@ type file struct {
 }
 
 func (f *file) Name(index int) Name     { return Name{Key: f.key, Index: index} }
+func (f *file) InCompany() bool         { return false }
 func (f *file) InStripe(index int) bool { return f.stripe > 0 && index%f.stripe == 0 }
 
 func (f *file) Fetch(ctx context.Context, index int, _ uint64) (Piece, error) {
