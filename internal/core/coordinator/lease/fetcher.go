@@ -26,8 +26,8 @@ const (
 type fetchers struct {
 	records map[*availability.Member]*fetcher
 	racks   map[string]*fetcher // those that have been deprioritised as a whole
-	// laggards are those that lag although their uplinks are not slow, as of this round, in no order.
-	laggards []*availability.Member
+	// laggards are those that lag although their uplinks are not slow, as of this round.
+	laggards map[*availability.Member]bool
 	// spread is how long a fetched run usually takes to reach a second member, and exit to reach a second rack.
 	spread, exit time.Duration
 }
@@ -84,18 +84,21 @@ func (fs *fetchers) lags(now time.Time, m *availability.Member) bool {
 }
 
 func (fs *fetchers) findLaggards(now time.Time) {
-	fs.laggards = nil
+	fs.laggards = map[*availability.Member]bool{}
 	for m, record := range fs.records {
 		if now.Before(record.lagging) && !slow(m) && fs.lags(now, m) {
-			fs.laggards = append(fs.laggards, m)
+			fs.laggards[m] = true
 		}
 	}
 }
 
-// laggingHolders returns a new list of a file's holdings whose members lag.
+// laggingHolders returns a new list of a file's holdings whose members lag, in no order.
 func (fs *fetchers) laggingHolders(f *availability.File) []*availability.Holding {
 	holdings := slices.Clone(f.SlowHolders())
-	for _, m := range fs.laggards {
+	if len(f.Holdings) < len(fs.laggards) {
+		return append(holdings, slices.DeleteFunc(slices.Clone(f.Holdings), func(h *availability.Holding) bool { return !fs.laggards[h.Member] })...)
+	}
+	for m := range fs.laggards {
 		if h := m.Holding(f.Key); h != nil {
 			holdings = append(holdings, h)
 		}
@@ -165,6 +168,7 @@ func (p *plan) chooseBy(
 	for _, l := range p.leases {
 		rackLoad[l.to.Rack]++
 	}
+	mostUnfit := p.mostUnfit(candidates)
 	var best *availability.Member
 	var bestCost [5]int
 	for i, h := range candidates {
@@ -177,8 +181,9 @@ func (p *plan) chooseBy(
 		m := h.Member
 		unfit, resting := p.fetchers.deprioritised(p.now, m), p.fetchers.resting(p.now, m)
 		untried := p.fetchers.records[m] == nil
+		excused := mostUnfit && m.Uplink.Proven
 		cost := [...]int{
-			uplink.MaxSlots*(flag(unfit || resting)+flag(p.spares(m, n, len(candidates)))) + p.uploadHandicap(m, n) +
+			uplink.MaxSlots*(flag(unfit && !excused || resting)+flag(p.spares(m, n, len(candidates)))) + flag(unfit && excused) + p.uploadHandicap(m, n) +
 				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) +
 				spotHandicap*flag(m.Spot && n.tally.Askers.Lasting > 0) + load[m],
 			2*flag(unfit) + flag(resting),
@@ -192,6 +197,17 @@ func (p *plan) chooseBy(
 		}
 	}
 	return best
+}
+
+// mostUnfit reports whether most of some candidates are deprioritised. That says more about the site, as when every port was full, than
+// about them. The ports of the few others might not fill the origin link.
+func (p *plan) mostUnfit(candidates []*availability.Holding) bool {
+	candidates = candidates[:min(len(candidates), shortlist)]
+	unfit := 0
+	for _, h := range candidates {
+		unfit += flag(p.fetchers.deprioritised(p.now, h.Member))
+	}
+	return 2*unfit > len(candidates)
 }
 
 // loads returns how many leases each member has.
