@@ -153,6 +153,7 @@ type Node struct {
 	transfer  *transfer.Service
 	keeper    *keep.Keeper
 	windows   windows
+	crowd     crowd
 	listings  *listings.Service
 	calls     *call.Calls
 	courier   *courier.Courier

@@ -14,8 +14,8 @@ const (
 	minRush = 32 << 20
 	// fileEffort is how many bytes take as long to check as a file takes to open.
 	fileEffort = 256 << 10
-	// A check waits gatherPause for each GiB, up to maxGather. The commands of jobs that start together come that far apart.
-	gatherPause, maxGather = 8 * time.Millisecond, 25 * time.Millisecond
+	// The commands of jobs that start together come within gatherPause of each other. A check waits for at most maxPauses of those.
+	gatherPause, maxPauses = 6 * time.Millisecond, 5
 	// pulsePause spaces the turns that the loop takes for work that it does not see.
 	pulsePause = 2 * time.Millisecond
 )
@@ -49,5 +49,21 @@ func (p *pull) gather(ctx context.Context, entries []source.Entry) error {
 	if p.node.rush(files, bytes); p.lent || bytes < 1<<30 {
 		return nil
 	}
-	return loop.Sleep(ctx, min(time.Duration(bytes>>30)*gatherPause, maxGather))
+	return p.node.crowd.await(ctx)
+}
+
+// crowd counts the deliveries that have come to gather. It is safe for concurrent use.
+type crowd struct{ arrivals atomic.Int64 }
+
+// await returns once no other delivery has come for a pause, or after the longest wait.
+func (c *crowd) await(ctx context.Context) error {
+	seen := c.arrivals.Add(1)
+	for range maxPauses {
+		before := seen
+		err := loop.Sleep(ctx, gatherPause)
+		if seen = c.arrivals.Load(); err != nil || seen == before {
+			return err
+		}
+	}
+	return nil
 }
