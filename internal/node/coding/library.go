@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +24,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -69,7 +69,7 @@ type base struct {
 func NewLibrary(store Store, ledger *access.Ledger) *Library {
 	return &Library{
 		store: store, access: ledger, headers: newHeaders(), current: &baseSet{},
-		deltas:   deltaCache{capacity: int(min(maxKeptBytes, debug.SetMemoryLimit(-1)/memoryShare))},
+		deltas:   deltaCache{capacity: int(min(maxKeptBytes, vfs.CacheRoom()/memoryShare))},
 		searches: ttlcache.New(ttlcache.WithCapacity[source.Key, *searches](maxOpenFiles)),
 	}
 }

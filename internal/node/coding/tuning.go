@@ -60,7 +60,7 @@ const (
 // Which deltas are kept, to be passed on as they are.
 const (
 	// maxKeptBytes holds the deltas of 4 to 11 GB of weights, of which 2% have changed. The cache takes no more than one
-	// memoryShare'th of the process's memory limit.
+	// memoryShare'th of the memory that the process has when it starts.
 	maxKeptBytes = 128 << 20
 	memoryShare  = 16
 	// leastKeptGain is how many times shorter than its bytes a delta must be.
