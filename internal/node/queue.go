@@ -25,6 +25,10 @@ type fileQueue struct {
 	entries []source.Entry
 	keys    []source.Key // of the entries; shared, and never changed
 	next    int
+	// late are small files that did not come in packs. They go before the entries.
+	late []source.Entry
+	// lateKeys has the keys of all that have been late. It is shared, and only grows.
+	lateKeys []source.Key
 	// refused are the files that found no room, and go first.
 	refused []source.Entry
 	// passage, unless it is zero, bounds the footprints of the files that have been taken and have not left. The store then
@@ -105,7 +109,11 @@ func (q *fileQueue) narrow(fit []source.Key) {
 }
 
 // waiting returns how many files have yet to be taken.
-func (q *fileQueue) waiting() int { return len(q.refused) + len(q.entries) - q.next }
+func (q *fileQueue) waiting() int { return len(q.refused) + len(q.late) + len(q.entries) - q.next }
+
+func (q *fileQueue) addLate(entries []source.Entry) {
+	q.late, q.lateKeys = append(q.late, entries...), append(q.lateKeys, source.Keys(entries)...)
+}
 
 // turn is a file that has been taken from a queue.
 type turn struct {
@@ -119,6 +127,9 @@ type turn struct {
 func (q *fileQueue) take(stored func(source.Key) bool) (_ turn, ok bool) {
 	rest := q.refused
 	if len(rest) == 0 {
+		rest = q.late
+	}
+	if len(rest) == 0 {
 		rest = q.entries[q.next:]
 	}
 	if len(rest) == 0 {
@@ -131,9 +142,12 @@ func (q *fileQueue) take(stored func(source.Key) bool) (_ turn, ok bool) {
 	if windowIsFull || storeIsFull {
 		return turn{}, false
 	}
-	if len(q.refused) > 0 {
+	switch {
+	case len(q.refused) > 0:
 		q.refused = q.refused[1:]
-	} else {
+	case len(q.late) > 0:
+		q.late = q.late[1:]
+	default:
 		q.next++
 	}
 	q.present += footprint(key)
@@ -169,6 +183,10 @@ func (q *fileQueue) putBack(t turn) {
 // span returns the files that need room together, if the store can have them all: so many from the first that is not delivered.
 // The last ones that were delivered fill that up, so that a release which fits evicts none of its own.
 func (q *fileQueue) span(files int) transfer.Span {
+	if len(q.late) > 0 || len(q.keys) == 0 || len(q.lateKeys) > 0 && q.next == len(q.keys) {
+		end := min(max(len(q.lateKeys)-len(q.late), files), len(q.lateKeys))
+		return transfer.Span{Now: q.lateKeys[max(0, end-files):end], Later: slices.Clip(q.lateKeys[end:])}
+	}
 	end := min(q.delivered+files, len(q.keys))
 	return transfer.Span{Now: q.keys[max(0, end-files):end], Later: q.keys[end:]}
 }
