@@ -28,6 +28,7 @@ Faster samples raise that rate, and the verdict ends after a minute, since delta
 The threshold for entropy coding is a constant, 200 MB/s. The break-even points of the three kinds of block, by their speeds on one core, are 60 to 200 MB/s.
 
 **Raw frames** remain for one case: a base on a disk that is slower than the link. Each end times its coding, and the receiver reports its own time too.
+The link counts as no faster than the receiver has been seen to take, so a machine that has only ever had deltas goes on getting them, even from a slow disk.
 That rule has a test of its arithmetic, and was not run against a slow disk.
 
 **Inside a site, frames with no base are now always raw.** Every node with a stored file now sends `Coding`, because new shard sizes hide a base from a guess by size.
@@ -39,6 +40,8 @@ Compression would then have come to every release on links of 1 Gbit/s, at a cor
 - **So did a busy machine.** With 30 links, reads that take 3% of each link's time add up to a whole sample. Steps on loopback crossed at 1.1%, which is the thorough size. The waits must now also exceed the time spent decoding, and a sender's waits the time spent coding. They then crossed at 2.9 to 3.1%.
 - **A file with no base closed the gate for the next.** I allowed 0.5 ns a byte for a search that saves nothing. On a loaded machine it took that long, and links then tried only one frame in 33.
   Steps of 32 MB that followed an unrelated file crossed at 13 to 50%. With 2.5 ns they cross at the size of their deltas.
+- **An unknown link counted as fast.** Under the race detector a coder is as slow as a disk, and a step over a link of 1 MiB/s crossed at 10% in one run of four.
+  A wrong raw frame costs far more than a wrong delta, so raw frames now need proof of the link's speed.
 
 ## What stands in the way
 

@@ -84,13 +84,17 @@ func (c *costs) linkTime(coder Coder, coding float64) (longest float64) {
 	if c.writing > max(longWait, coding)*c.carried {
 		longest = c.writing / c.written
 	}
-	for _, rate := range [...]int64{coder.Ceiling, coder.Reception.Full} {
-		if rate > 0 {
-			longest = max(longest, float64(time.Second)/float64(rate))
-		}
+	if coder.Ceiling > 0 {
+		longest = max(longest, timeAt(coder.Ceiling))
+	}
+	if coder.Reception.Full {
+		longest = max(longest, timeAt(coder.Reception.Rate))
 	}
 	return longest
 }
+
+// timeAt returns the time of a byte at a rate.
+func timeAt(rate int64) float64 { return float64(time.Second) / float64(max(rate, 1)) }
 
 // choose says whether to code the next frame, and with what effort.
 func (c *costs) choose(coder Coder, now time.Time) (effort codec.Effort, code bool) {
@@ -102,7 +106,10 @@ func (c *costs) choose(coder Coder, now time.Time) (effort codec.Effort, code bo
 		effort = codec.Thorough
 	}
 	bothEnds := coding + c.saving*float64(coder.Reception.Decoding)/wire.DecodingUnit
-	if keepsUp || bothEnds <= searchTime+c.saving*(rawTime+link) || c.skipped == retryCodingAfter {
+	// Raw frames on a slow link can take a hundred times as long, and deltas from a slow disk at most twice, since the disk
+	// must take the new bytes too. So a link counts as no faster than the peer has been seen to receive.
+	saved := c.saving * (rawTime + max(link, timeAt(coder.Reception.Rate)))
+	if keepsUp || bothEnds <= searchTime+saved || c.skipped == retryCodingAfter {
 		c.skipped = 0
 		return effort, true
 	}

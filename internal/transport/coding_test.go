@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -114,16 +115,17 @@ func TestTheEffortSuitsTheSlowestPartOfThePath(t *testing.T) {
 	}{
 		"a thin link":                        {coder: 1e9, link: 10e6, ratio: plain, want: thorough},
 		"a fast link":                        {coder: 5e9, link: 3e9, ratio: delta, want: quick},
-		"a fast link, on a busy machine":     {coder: 500e6, link: 3e9, ratio: delta, want: quick},
-		"a fast link, and little to save":    {coder: 200e6, link: 3e9, ratio: plain, want: raw},
+		"a fast link, on a busy machine":     {coder: 500e6, link: 3e9, ratio: delta, reception: wire.Reception{Rate: 3e9}, want: quick},
+		"a fast link, and little to save":    {coder: 200e6, link: 3e9, ratio: plain, reception: wire.Reception{Rate: 3e9}, want: raw},
 		"no base, on a busy machine":         {coder: 1e9, link: 3e9, ratio: 1, want: quick},
 		"a fast link under a ceiling":        {coder: 1e9, link: 3e9, ratio: plain, ceiling: 100e6, want: thorough},
-		"a full port that no write shows":    {coder: 100e6, link: 3e9, ratio: delta, reception: wire.Reception{Full: 7e6}, want: thorough},
-		"a full port that is fast":           {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Full: 3e9}, want: quick},
+		"a full port that no write shows":    {coder: 100e6, link: 3e9, ratio: delta, reception: wire.Reception{Rate: 7e6, Full: true}, want: thorough},
+		"a full port that is fast":           {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Rate: 3e9, Full: true}, want: quick},
 		"a receiver short of CPU":            {coder: 5e9, link: 250e6, ratio: plain, want: quick},
-		"a base on a slow disk":              {coder: 50e6, link: 200e6, ratio: delta, want: raw},
-		"a slow disk at the receiver":        {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Decoding: 10 * wire.DecodingUnit}, want: raw},
-		"a slow disk, and a far slower port": {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Decoding: 10 * wire.DecodingUnit, Full: 7e6}, want: thorough},
+		"a base on a slow disk":              {coder: 50e6, link: 200e6, ratio: delta, reception: wire.Reception{Rate: 200e6}, want: raw},
+		"a slow coder, and an unproven link": {coder: 50e6, link: 3e9, ratio: delta, want: quick},
+		"a slow disk at the receiver":        {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Decoding: 10 * wire.DecodingUnit, Rate: 3e9}, want: raw},
+		"a slow disk, and a far slower port": {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Decoding: 10 * wire.DecodingUnit, Rate: 7e6, Full: true}, want: thorough},
 		"a process that was paused":          {coder: 1e9, link: 100e6, ratio: plain, pause: time.Minute, want: thorough},
 	} {
 		var costs costs
@@ -160,8 +162,8 @@ func TestAPortIsFullOnlyWhileFramesAreSlowToArrive(t *testing.T) {
 		for end := now.Add(time.Second); now.Before(end); now = now.Add(took(length, rate)) {
 			g.received(length, now.Add(-took(length, network)), now)
 		}
-		if full := float64(g.read(now).Full); full < 0.9*want || full > 1.1*want {
-			t.Errorf("%s: full at %.0f, want %.0f", what, full, want)
+		if got := g.read(now); got.Full != (want > 0) || (got.Full && math.Abs(float64(got.Rate)-want) > want/10) {
+			t.Errorf("%s: got %+v, want it full at %.0f", what, got, want)
 		}
 	}
 	receive("a slow origin", 7e6, 3e9, 0)
@@ -172,7 +174,7 @@ func TestAPortIsFullOnlyWhileFramesAreSlowToArrive(t *testing.T) {
 		g.received(7<<10, now.Add(-100*time.Microsecond), now)
 		g.decoded(wire.MaxData, now.Add(-time.Millisecond), now)
 	}
-	if g.read(now).Full > 0 {
+	if g.read(now).Full {
 		t.Error("many links on a busy machine were taken for a full port")
 	}
 	receive("a full port", 7e6, 7e6, 7e6)

@@ -79,11 +79,7 @@ func (g *receptionGauge) decoded(bytes int, began, now time.Time) {
 func (g *receptionGauge) read(now time.Time) wire.Reception {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	reception := wire.Reception{Decoding: int64(g.decoding.perByte(now) * wire.DecodingUnit)}
-	if now.Sub(g.full) < fullFor {
-		reception.Full = int64(g.rate)
-	}
-	return reception
+	return wire.Reception{Rate: int64(g.rate), Full: now.Sub(g.full) < fullFor, Decoding: int64(g.decoding.perByte(now) * wire.DecodingUnit)}
 }
 
 // Reception returns what the peer of one of this transport's links should know, to choose how to code.

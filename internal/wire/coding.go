@@ -30,17 +30,20 @@ const DecodingUnit = 1 << 10
 // Reception tells a supplier what it cannot see from its own end, so that it can choose how to code. It applies to the
 // requests that follow on this link.
 type Reception struct {
-	// Full, if set, is the rate at which the network has lately limited all that the sender receives, in bytes a second.
-	Full int64 `cbor:"1,keyasint,omitzero"`
+	// Rate is the most that the sender has been seen to receive since its port was last full, in bytes a second.
+	Rate int64 `cbor:"1,keyasint,omitzero"`
+	// Full is set if the network has lately been the limit. Otherwise Rate is only a lower bound.
+	Full bool `cbor:"3,keyasint,omitzero"`
 	// Decoding is how many nanoseconds the sender has lately taken to decode DecodingUnit bytes, reading of bases included.
 	Decoding int64 `cbor:"2,keyasint,omitzero"`
 }
 
-func (m *Reception) valid() bool { return m.Full >= 0 && m.Decoding >= 0 }
+func (m *Reception) valid() bool { return m.Rate >= 0 && m.Decoding >= 0 }
 
 // Outdates reports whether a reception differs enough from an earlier one to be worth a message.
 func (m Reception) Outdates(earlier Reception) bool {
 	differ := func(a, b int64) bool { return 2*max(a, b) > 3*min(a, b) }
 	// Under a nanosecond a byte, the time changes no choice.
-	return differ(m.Full, earlier.Full) || differ(max(m.Decoding, DecodingUnit), max(earlier.Decoding, DecodingUnit))
+	return m.Full != earlier.Full || differ(m.Rate, earlier.Rate) ||
+		differ(max(m.Decoding, DecodingUnit), max(earlier.Decoding, DecodingUnit))
 }
