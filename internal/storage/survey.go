@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +18,7 @@ import (
 // survey reads data that has no claims once, fills in its annex, and returns a complete table. It passes each proof to the
 // preview, which may be nil, and each span to also, in order.
 //
-// The whole-file hash cannot be split and is the slowest part, so it has a goroutine to itself. That hash leaves half of a core's
+// The whole-file hash cannot be split and is the slowest part, so it has a goroutine to itself if it can. That hash leaves half of a core's
 // SHA unit idle, which hashes the pieces in the same time.
 func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a annex, preview *Preview, also ...spanFunc) (*table, error) {
 	t := newTable(layout)
@@ -34,16 +36,35 @@ func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout, a ann
 	return t, fanOut(ctx, data, 0, layout.Size, append([]spanFunc{hash}, also...)...)
 }
 
-// fanOut reads a range of src once, and passes each span to all users, in order. They run side by side.
+// fanOuts counts the calls of fanOut that are under way in the process.
+var fanOuts atomic.Int64
+
+// fanOut reads a range of src once, and passes each span to all users, in order. They run side by side once there are cores for that.
+// Until then one goroutine does it all, which costs a sixth less, since each span stays in its core's cache.
 func fanOut(ctx context.Context, src io.ReaderAt, start, end int64, users ...spanFunc) error {
-	if end-start <= spanLength { // Goroutines would cost more than the work.
-		return eachSpan(ctx, src, start, end-start, spanLength, func(span []byte, offset int64) (err error) {
+	const step = 16 * spanLength // By the end of the first, the files that are read together have all begun.
+	fanOuts.Add(1)
+	defer fanOuts.Add(-1)
+	for crowded := true; crowded && start < end; start += step {
+		err := eachSpan(ctx, src, start, min(step, end-start), spanLength, func(span []byte, offset int64) (err error) {
 			for _, use := range users {
 				err = cmp.Or(err, use(span, offset))
 			}
 			return err
 		})
+		if err != nil {
+			return err
+		}
+		crowded = 2*fanOuts.Load() > int64(runtime.GOMAXPROCS(0))
 	}
+	if start >= end {
+		return nil
+	}
+	return pipeline(ctx, src, start, end, users)
+}
+
+// pipeline is fanOut with a goroutine for the reads, and one for each user.
+func pipeline(ctx context.Context, src io.ReaderAt, start, end int64, users []spanFunc) error {
 	const readAhead = 8 // spans
 	group, ctx := errgroup.WithContext(ctx)
 	queues := make([]chan chunk.Buffer, len(users))
