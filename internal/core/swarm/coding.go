@@ -31,3 +31,6 @@ func (s *Swarm) Saved(link wire.Link, id uint32, saving Saving) {
 		n.saved = min(float64(saving.Bytes)/float64(r.bytes), 1)
 	}
 }
+
+// sendsDeltas reports whether coding kept most of a neighbour's last piece off the link, as only a delta does.
+func (n *neighbour) sendsDeltas() bool { return n.saved > 0.75 && !n.remote }

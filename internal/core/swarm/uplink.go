@@ -148,6 +148,8 @@ func (u *uplink) measureUplink(count func(*neighbour, int64)) (turnedSlow bool) 
 // shareVerdict tells the neighbours of a change in the verdict.
 func (s *Swarm) shareVerdict() {
 	verdict := s.Uplink()
+	// Deltas ask so little of an uplink that they never prove it, and a holder would then send them on one link, and so one core.
+	verdict.Proven = verdict.Proven || slices.ContainsFunc(s.neighbours, (*neighbour).sendsDeltas)
 	for _, n := range s.neighbours {
 		if (n.told.Slow != verdict.Slow || (n.twin && n.told.Proven != verdict.Proven)) && !n.remote {
 			n.told = verdict
