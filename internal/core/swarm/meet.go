@@ -145,4 +145,7 @@ func (s *Swarm) addConnections() {
 	for i := range min(wanted-len(s.neighbours), maxNewConnections*len(rich)) {
 		s.dial(rich[i%len(rich)].link.Peer(), s.Site)
 	}
+	if len(rich) > 0 {
+		s.shareVerdict() // A holder may leave the new links idle until it has that.
+	}
 }
