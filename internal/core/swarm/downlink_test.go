@@ -146,3 +146,18 @@ func TestASupplierThatHasRecoveredIsAskedAgain(t *testing.T) {
 		t.Errorf("it was not asked for %s", waited)
 	}
 }
+
+func TestAReceiverOfDeltasNeedNotProveItsUplinkToUseMoreLinks(t *testing.T) {
+	for saved, want := range map[int64]bool{0: false, manifest.MinPieceLength * 97 / 100: true} {
+		r := newRig(1000, 0, 1)
+		first, twin := r.meet(1, r.run(0, 1000)), r.meet(1, r.run(0, 1000))
+		r.Flush()
+		request := r.neighbours[0].requests[0]
+		r.Saved(first, request.id, Saving{Bytes: saved})
+		r.Arrived(first, &wire.Piece{ID: request.id, Key: r.key, Index: request.piece}, Stored)
+		r.Tick()
+		if told := wiretest.Take[wire.Uplink](twin); (len(told) > 0 && told[0].Proven) != want || r.Uplink().Proven {
+			t.Errorf("with %d bytes saved, the holder was told %+v, and the coordinator is told %+v", saved, told, r.Uplink())
+		}
+	}
+}

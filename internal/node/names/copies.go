@@ -136,6 +136,9 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 		}
 		return wire.CopyRefused, refusal
 	}
+	if k == nil && request.Files == nil && b.Share > 0 {
+		request.Files = c.filesLocked(b.Sum) // Another share has the same list.
+	}
 	// A copy whose promise is damaged takes the publisher's list of files, which may be the only one left.
 	if k == nil || request.Files != nil && c.kept.State(key).Files == nil {
 		if state, err := c.start(key, b, request.Files); state != wire.CopyFilling {
@@ -477,6 +480,10 @@ func (s *Service) cached(b wire.Binding) bool {
 func (c *copies) files(sum manifest.Hash) []source.Entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.filesLocked(sum)
+}
+
+func (c *copies) filesLocked(sum manifest.Hash) []source.Entry {
 	for key, k := range c.byKey {
 		if k.binding.Sum != sum {
 			continue

@@ -3,13 +3,13 @@ package names
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func (e *wireEnd) Progress() int64 { return e.arrived.Load() }
@@ -92,9 +92,17 @@ func TestAListThatTakesLongerThanACallStillReachesItsKeeper(t *testing.T) {
 	}
 }
 
+// manyShards returns a list that is long for a message.
+func manyShards(prefix string, size int64) (many []source.Entry) {
+	for i := range 512 {
+		many = append(many, shard(fmt.Sprintf("%s%04d", prefix, i), prefix[0]))
+		many[i].Key.Size = size
+	}
+	return many
+}
+
 func TestTwoKeepersEachGetAListThatOutlastsAProposal(t *testing.T) {
 	t.Parallel()
-	var bug error
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
@@ -102,9 +110,41 @@ func TestTwoKeepersEachGetAListThatOutlastsAProposal(t *testing.T) {
 		f.boot(site...)
 		ctx, cancel := context.WithTimeout(t.Context(), 20*proposalLife)
 		defer cancel()
-		_, bug = site[2].Publish(ctx, target, release.ID, files, ignore)
+		many := manyShards("a", 1)
+		id, _ := source.Listing{Files: many}.ReleaseID()
+		if _, err := site[2].Publish(ctx, target, id, many, ignore); err != nil {
+			t.Error(err)
+		}
 	})
-	knownissue.Expect(t, bug)
+}
+
+func TestAMachineGetsALongListOnceForAllItsShares(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const parts = 8
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		site[2].config.Spot, site[0].longList, site[1].longList = true, proposalLife+beatPause, proposalLife+beatPause
+		var lists atomic.Int64
+		site[2].onKeep = func(request wire.KeepCopy) {
+			if request.Files != nil {
+				lists.Add(1)
+			}
+		}
+		f.boot(site...)
+		var whole []source.Entry
+		var ranks []*rank
+		for i := range parts {
+			own := manyShards(string(rune('a'+i)), 1<<20)
+			whole, ranks = append(whole, own...), append(ranks, f.startPart(site[2], i+1, parts, own...))
+		}
+		for _, r := range ranks {
+			r.wantWhole(whole...)
+		}
+		if lists.Load() > 2*longListsAtOnce {
+			t.Errorf("two machines were sent %d lists", lists.Load())
+		}
+	})
 }
 
 func TestAWholeThatTakesLongerThanACallStillReachesTheFirstPart(t *testing.T) {

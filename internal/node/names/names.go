@@ -28,6 +28,7 @@
 //	meeting.go      where the parts wait for each other
 //	tags.go         listing tags
 //	recruit.go      getting other nodes to keep a release, for a publish or a drain
+//	lists.go        telling those nodes a long list of files
 //	shares.go       doing that for each share of a large release in parts
 //	challenge.go    replacing a slow keeper in the middle of a publish
 //	likely.go       which machines would keep a release that is still being hashed

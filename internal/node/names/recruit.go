@@ -55,8 +55,9 @@ type recruiter struct {
 	// trial is nil unless a chosen node has a challenger. Challenged are those that have had their turn for one.
 	trial      *trial
 	challenged map[wire.Addr]bool
-	// trials has an element while this recruiter, or another of the same publish, has a trial.
-	trials chan struct{}
+	// trials has an element while this recruiter, or another of the same publish, has a trial. LongLists has one for each that
+	// any of them is sending.
+	trials, longLists chan struct{}
 	// begun, if set, returns the machines that are taking the files already.
 	begun func() []wire.Addr
 	// crowded is when a node first lacked room while it held some for another publish.
@@ -77,7 +78,7 @@ func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting fun
 		Service: s, binding: b, files: files, size: sizeOf(filesOfShare(b, files)), waiting: waiting, began: time.Now(),
 		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{}, asked: map[wire.Addr]wire.Keeper{}, askedAgain: map[wire.Addr]bool{},
 		steps: map[wire.Addr]string{}, gauges: map[wire.Addr]gauge{}, challenged: map[wire.Addr]bool{},
-		trials: make(chan struct{}, 1),
+		trials: make(chan struct{}, 1), longLists: make(chan struct{}, longListsAtOnce),
 	}
 }
 
@@ -98,7 +99,7 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 			done, wait = false, beatPause/2
 		}
 		step := ""
-		r.chosen = slices.DeleteFunc(r.chosen, func(node wire.Keeper) bool {
+		r.chosen = slices.DeleteFunc(slices.Clone(r.chosen), func(node wire.Keeper) bool { // A renewal reads the old list.
 			whole, err := r.renew(ctx, node)
 			if !whole && err == nil {
 				step = cmp.Or(step, r.describeStep(node.Addr))
@@ -174,11 +175,14 @@ func (r *recruiter) request() *wire.KeepCopy {
 // renew repeats the request to a node. It fails if that refuses, falls silent or stalls.
 func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ error) {
 	request := r.request()
-	if !r.told[node.Addr] {
-		request.Files = r.files
-	}
 	request.Measure = time.Since(r.gauges[node.Addr].last.at) >= measurePause
-	reply, err := call.Node(ctx, r.calls, peerOf(node), request)
+	var reply wire.KeepReply
+	var err error
+	if r.told[node.Addr] {
+		reply, err = call.Node(ctx, r.calls, peerOf(node), request)
+	} else {
+		reply, err = r.tell(ctx, node, request)
+	}
 	r.told[node.Addr] = err == nil && reply.Copy != wire.CopyNone
 	if request.Measure && reply.Copy == wire.CopyFilling {
 		r.gauges[node.Addr] = r.gauges[node.Addr].with(reading{reply.Held, time.Now()})

@@ -30,7 +30,7 @@ func (s *Service) newRecruiters(shares []wire.Binding, files []source.Entry, wai
 		r := s.newRecruiter(share, files, say)
 		r.mayKeep = share.Share > 0 // For the whole, this machine's own copy is counted apart.
 		rs = append(rs, r)
-		r.trials = rs[0].trials
+		r.trials, r.longLists = rs[0].trials, rs[0].longLists
 	}
 	return rs
 }
