@@ -72,6 +72,11 @@ type Request struct {
 	Usual int64 `cbor:"6,keyasint,omitzero"`
 	// Release is a part of Want.Release, by which a holder shares out its uplink.
 	Release uint32 `cbor:"7,keyasint,omitzero"`
+	// Planned says that a Plan makes the receiver the sender's parent for this piece, so the request needs no upload slot. If
+	// the receiver is still waiting for the piece, it answers once the piece comes.
+	Planned bool `cbor:"8,keyasint,omitzero"`
+	// Relayed says that the sender will pass the piece on as it arrives, and so needs its leaves.
+	Relayed bool `cbor:"9,keyasint,omitzero"`
 	// End, if set, is the start of the first block that the sender does not want.
 	End int64 `cbor:"30,keyasint,omitzero"`
 	// These are for ForRanges links. Relay asks for a whole piece from the receiver's memory, and Midstates for the piece's midstates.
@@ -112,6 +117,8 @@ type Uplink struct {
 	Choked bool `cbor:"5,keyasint,omitzero"`
 	// Capped says that the node's own limit on uploads has lately held data back.
 	Capped bool `cbor:"6,keyasint,omitzero"`
+	// Hoards says that the node has brought pieces into its rack faster than it can pass them on.
+	Hoards bool `cbor:"7,keyasint,omitzero"`
 }
 
 // Cancel asks the receiver to refuse a request if it still can.
@@ -137,6 +144,9 @@ type Piece struct {
 	Start [32]byte `cbor:"5,keyasint,omitzero"`
 	// Midstates are more such states, from inside the piece. They only make it faster to hash; see manifest.Linker.
 	Midstates []byte `cbor:"7,keyasint,omitempty"`
+	// Relayed is the request's. Leaves are then the hashes of the piece's blocks, unless the sender could not read them.
+	Relayed bool            `cbor:"8,keyasint,omitzero"`
+	Leaves  []manifest.Hash `cbor:"9,keyasint,omitempty"`
 	// Owners stand for the repositories that the sender knows to keep the file private.
 	Owners [][16]byte `cbor:"20,keyasint,omitempty"`
 	// Commits are those that the first few Owners stand for, where the origin gives no identifier and the sender knows them.

@@ -1,0 +1,76 @@
+package wire
+
+import (
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Stripes is how many trees a planned broadcast has. Each carries every other piece of each file.
+const Stripes = 2
+
+// StripeOf returns the stripe of a piece.
+func StripeOf(piece int) int { return piece % Stripes }
+
+// Plannable reports whether a file has enough pieces to follow a Plan. Smaller files always spread through the mesh.
+func Plannable(key source.Key) bool { return key.Size >= 4*manifest.MinPieceLength }
+
+// Plan gives a member its place in the trees that broadcast a release. It replaces any earlier one.
+type Plan struct {
+	// Release is as in Want.
+	Release uint64 `cbor:"1,keyasint"`
+	// Parents has the supplier of each stripe. If it is empty, the plan has ended.
+	Parents []Addr `cbor:"2,keyasint,omitempty"`
+	// Depth is the most hops between a holder and the member.
+	Depth uint8 `cbor:"3,keyasint,omitzero"`
+	// Probes has a bit for each stripe whose pieces the member asks for only once its parent has all of them. Those transfers
+	// show how fast the member's link could be.
+	Probes uint8 `cbor:"6,keyasint,omitzero"`
+	// Leading is set if other racks depend on the member's rack, and it is in the holder's rack or takes pieces from there. A
+	// link that is slower than the holder's port is then no fault of the plan: it may be the only way out of that rack.
+	Leading bool `cbor:"5,keyasint,omitzero"`
+	// Confirm asks for a report at once, to show that the member is running.
+	Confirm bool `cbor:"4,keyasint,omitzero"`
+}
+
+func (Plan) limit() int { return SmallMessage }
+
+func (m *Plan) valid() bool {
+	return (len(m.Parents) == 0 || len(m.Parents) == Stripes) && all(m.Parents, validAddr) && m.Probes < 1<<Stripes
+}
+
+// PlanFailing tells the coordinator that a member's parents do not supply it as fast as its link could take.
+type PlanFailing struct {
+	Release uint64  `cbor:"1,keyasint"`
+	Trouble Trouble `cbor:"2,keyasint,omitzero"`
+}
+
+// Trouble is what is wrong with a member's supply under a Plan.
+type Trouble uint8
+
+// The kinds of trouble.
+const (
+	// StripeStopped says that the member is waiting for a stripe that has stopped.
+	StripeStopped Trouble = iota
+	// ExitLags says that the way out of the holder's rack is slower than the holder's port. The member goes on.
+	ExitLags
+	// RackLags says that a link inside the holder's rack is slower than the holder's port. The member takes from all its mates.
+	RackLags
+	// LeftPlan says that the member has turned to the mesh.
+	LeftPlan
+)
+
+func (m *PlanFailing) valid() bool { return m.Trouble <= LeftPlan }
+
+func (PlanFailing) limit() int { return SmallMessage }
+
+// Follows tells a neighbour which stripes the sender now takes from it under any Plan.
+type Follows struct {
+	// Stripes has a bit for each.
+	Stripes uint8 `cbor:"1,keyasint,omitzero"`
+	// Early are those of them whose pieces the sender wants announced as soon as they begin to arrive.
+	Early uint8 `cbor:"2,keyasint,omitzero"`
+}
+
+func (Follows) limit() int { return SmallMessage }
+
+func (m *Follows) valid() bool { return m.Stripes|m.Early < 1<<Stripes }
