@@ -198,6 +198,9 @@ func (n *Node) Saved(link wire.Link, request uint32, saving swarm.Saving) {
 	n.swarm.Saved(link, request, saving)
 }
 
+// Relaying says that a piece from a peer has begun to arrive, and that the host can pass it on already.
+func (n *Node) Relaying(link wire.Link, piece *wire.Piece) { n.swarm.Relaying(link, piece) }
+
 // Arrived says what became of a piece from a peer.
 func (n *Node) Arrived(link wire.Link, piece *wire.Piece, outcome swarm.Outcome) {
 	n.swarm.Arrived(link, piece, outcome)

@@ -155,6 +155,7 @@ func (h *strictHost) Recall(q wire.Question) {
 	h.pending = append(h.pending, func() { h.node.Send(&wire.Memory{Question: q}) })
 }
 
+func (*strictHost) StopRelaying(source.Key, int)            {}
 func (h *strictHost) SendLayer(_ wire.Link, key source.Key) { h.loaded(key) }
 func (h *strictHost) Recheck(key source.Key, _ int)         { h.loaded(key) }
 func (h *strictHost) AcceptCoded(wire.Link, source.Key)     {}

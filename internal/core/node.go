@@ -143,7 +143,7 @@ func New(now time.Time, cfg Config, host Host) *Node {
 	n.restoreLent(cfg.Loans)
 	n.swarm = swarm.New(swarm.Config{
 		Self: cfg.Site.Self, Site: cfg.Site.Name, Rack: cfg.Site.Rack, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand,
-		EnsureOpen: n.EnsureOpen, Returned: n.Returned, ReadStalled: cfg.ReadStalled,
+		EnsureOpen: n.EnsureOpen, Returned: n.Returned, Tell: n.Send, ReadStalled: cfg.ReadStalled,
 	})
 	n.swarm.Wake(now)
 	n.forwards = forwards{otherHalf: map[wire.Link]wire.Link{}, callers: map[wire.Link]*forwarded{}}
@@ -327,6 +327,9 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.hearReceipt(msg)
 	case *wire.Introduce:
 		n.swarm.Meet(msg)
+	case *wire.Plan:
+		n.swarm.Follow(msg)
+		n.reporter.urgent = n.reporter.urgent || msg.Confirm
 	case *wire.Prove:
 		n.EnsureOpen(msg.Key)
 	case *wire.Help:

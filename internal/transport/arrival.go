@@ -15,6 +15,8 @@ const gatherTime = 100 * time.Millisecond
 type arrival struct {
 	id   uint32
 	sink Sink
+	// relayed is set if the sink passes the piece on as it arrives, and so is given every frame at once.
+	relayed bool
 	// offset and length are those of the next frame in the piece, and of the piece.
 	offset, length, chunkLength int64
 
@@ -26,7 +28,10 @@ type arrival struct {
 
 func newArrival(piece *wire.Piece, sink Sink) *arrival {
 	layout := piece.Key.Layout()
-	return &arrival{id: piece.ID, sink: sink, offset: piece.Offset, length: piece.DataEnd(), chunkLength: layout.ChunkLength()}
+	return &arrival{
+		id: piece.ID, sink: sink, relayed: piece.Relayed,
+		offset: piece.Offset, length: piece.DataEnd(), chunkLength: layout.ChunkLength(),
+	}
 }
 
 // chunkLeft returns how much of the chunk under way has yet to come.
@@ -53,7 +58,7 @@ func (a *arrival) room(length int) []byte {
 // advance counts a frame that has been put in its room, and reports whether it was the piece's last.
 func (a *arrival) advance(length int) bool {
 	a.offset += int64(length)
-	if a.filled += length; a.filled == len(a.buffer.Bytes) || time.Since(a.began) > gatherTime {
+	if a.filled += length; a.filled == len(a.buffer.Bytes) || a.relayed || time.Since(a.began) > gatherTime {
 		a.flush()
 	}
 	return a.offset == a.length

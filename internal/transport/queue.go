@@ -50,6 +50,8 @@ type upload struct {
 	data  Source
 	coder Coder
 	sent  int64 // where in the piece the next frame starts
+	// hashing is set until the piece has its leaves; see addLeaves.
+	hashing bool
 }
 
 func (u *upload) left() int64 { return u.piece.DataEnd() - u.sent }
@@ -95,17 +97,21 @@ func (l *link) withdraw(request uint32) bool {
 	return i >= 0
 }
 
-// take removes from the queue all messages, and at most one part of up to frameLength bytes. If the queue is empty it
+// take removes from the queue all messages, and at most one part of up to frameLength bytes. If there is nothing to send it
 // returns false, and the writer goroutine must end.
 func (l *link) take(frameLength int64) (messages []wire.Message, p part, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	q := &l.queue
 	messages, q.messages, q.weight, q.heaviest = q.messages, nil, 0, 0
+	var ready int64
 	if len(q.uploads) > 0 {
+		ready = l.ready(q.uploads[0])
+	}
+	if ready > 0 {
 		u := q.uploads[0]
 		layout := u.piece.Key.Layout()
-		ahead := min(u.left(), layout.ChunkLength()-u.sent%layout.ChunkLength(), framesPerRead*frameLength)
+		ahead := min(ready, layout.ChunkLength()-u.sent%layout.ChunkLength(), framesPerRead*frameLength)
 		p = part{
 			upload: u, first: u.sent == u.piece.Offset,
 			offset: layout.Offset(u.piece.Index) + u.sent, length: min(ahead, frameLength), ahead: ahead,

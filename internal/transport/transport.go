@@ -213,6 +213,9 @@ type Source interface {
 func Upload(to wire.Link, piece *wire.Piece, data Source, coder Coder) {
 	if l, ok := to.(*link); ok {
 		u := &upload{piece: piece, data: data, coder: coder, sent: piece.Offset}
+		if u.hashing = piece.Relayed && piece.Leaves == nil; u.hashing {
+			l.transport.spawn(func() { l.addLeaves(u) })
+		}
 		l.enqueue(func(q *queue) {
 			q.uploads = append(q.uploads, u)
 			l.queued.Add(u.left())

@@ -14,6 +14,7 @@ var broadcastTarget = Target{Ratio: 1.05, Slack: 2 * time.Second, Origin: 0.02, 
 func broadcast(seed uint64, nodes int, link int64, files []int64, racks ...int) Scenario {
 	s := Cold(seed, nodes, 0, RealOrigin)
 	s.Sites[0].Link, s.Releases[0] = link, files
+	s.Turn = MiB
 	s.InRacks(10, racks...)
 	s.StartAtHolder()
 	s.Stagger(s.Floor() / 50)
@@ -34,6 +35,20 @@ func broadcasts(seed uint64) []Workload {
 	add("600", broadcast(seed, 600, 4*MiB, sharded(2, 12*MiB), slices.Repeat([]int{20}, 30)...))
 	add("small-files", broadcast(seed, 72, 4*MiB, sharded(120, 200_000), six...))
 	add("100g", broadcast(seed, 72, 100*Gigabit, sharded(2, RealShard), six...))
+	for _, frozen := range []int{0, 2} {
+		s := broadcast(seed, 720, 2*Gigabit, sharded(2, 64*MiB), slices.Repeat([]int{12}, 60)...)
+		for i := range s.Sites[0].Racks {
+			s.Sites[0].Racks[i].In, s.Sites[0].Racks[i].Out = 8*MiB, 8*MiB
+		}
+		s.Sites[0].Latency = 1500 * time.Microsecond
+		s.Stagger(time.Second / 2)
+		name, target := "broadcast-thin-racks", broadcastTarget
+		if frozen > 0 {
+			s.Faults = []Fault{{Kind: Pause, Victims: numbers(24, 24+12*frozen), Delay: s.Pulls[0].At + 6*time.Second, For: time.Minute}}
+			name, target.Slack = name+"-frozen", target.Slack+4*time.Second
+		}
+		rows = append(rows, Workload{name, s, target})
+	}
 	return slices.Concat(rows, sharedHolders(seed), smallFirst(seed))
 }
 
@@ -86,7 +101,7 @@ func sharedHolders(seed uint64) (rows []Workload) {
 	for _, over := range []time.Duration{time.Second / 4, 4 * time.Second} {
 		s := Cold(seed, 51, 0, RealOrigin)
 		at := s.Pulls[0].At
-		s.Sites[0].Link, s.Pulls = 10*Gigabit, nil
+		s.Sites[0].Link, s.Turn, s.Pulls = 10*Gigabit, MiB, nil
 		s.Releases = [][]int64{sharded(4, RealShard), sharded(3, RealShard), sharded(2, RealShard)}
 		s.Sites[0].Holds = map[int][]int{50: {0, 1, 2}, 49: {1}, 48: {2}}
 		for node := range 48 {

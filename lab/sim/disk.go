@@ -161,7 +161,8 @@ type slot struct {
 	spoiled []manifest.Hash // the piece hashes from when it was first doubted
 	cached  bool            // the file is in memory, and not on the disk
 	// begun is how much has arrived of the pieces that are partly here.
-	begun map[int]int64
+	begun  map[int]int64
+	relays map[int]*relay
 	// busyUntil orders the operations on the file.
 	busyUntil time.Duration
 }

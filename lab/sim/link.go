@@ -36,6 +36,7 @@ type link struct {
 
 	uploads   []*upload
 	uploading bool
+	starved   bool // its upload waits for a relay
 	progress  int64
 	delivery  wire.Delivery
 	socket
@@ -57,7 +58,7 @@ func (l *link) Progress() int64       { return l.progress }
 func (l *link) Delivery() wire.Delivery {
 	d := l.delivery
 	d.RoundTrip = l.roundTrip()
-	d.Backlogged = (len(l.uploads) > 0 || (l.uploading && l.burstTook >= pollPause)) && l.other.owner.running()
+	d.Backlogged = (len(l.uploads) > 0 || (l.uploading && l.burstTook >= pollPause)) && l.other.owner.running() && !l.starved
 	return d
 }
 

@@ -49,6 +49,8 @@ type Scenario struct {
 	Window int64
 	// ThinWindow, if set, raises what a connection keeps in flight on a thin link, as behind a deep queue.
 	ThinWindow int64
+	// Turn, if set, bounds what a connection sends before the next has its turn. Shorter turns are truer, and slower to simulate.
+	Turn int64
 	// Processors says what work costs each daemon.
 	Processors Processors
 	// Deadline, if set, ends the run once no pull waits, and fails it if one still does after so long.

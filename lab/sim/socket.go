@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/transport"
@@ -38,7 +39,7 @@ func (l *link) roundTrip() time.Duration { return 2 * leastLatency(l.owner.machi
 // write sends up to limit bytes. It returns how many it sent, and when the connection can take more.
 func (l *link) write(limit int64) (sent int64, through time.Duration) {
 	w := l.owner.world
-	sent, through = w.burst(min(limit, window), crossing(l.owner.machine, l.peer, &l.owner.up, &l.peer.down)...)
+	sent, through = w.burst(min(limit, cmp.Or(w.Turn, window)), crossing(l.owner.machine, l.peer, &l.owner.up, &l.peer.down)...)
 	l.peer.countEntry(l.owner.machine, sent)
 	acknowledged := w.now + l.roundTrip()*time.Duration(sent)/window
 	l.owner.usage.windowBound += max(0, acknowledged-through)

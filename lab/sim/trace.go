@@ -46,6 +46,14 @@ func (w *world) observe(l *link, m wire.Message) {
 		w.say(from, "leases %s: %s", to, w.describe(m))
 	case *wire.Revoke:
 		w.say(from, "revokes #%04x from %s", uint16(m.ID), to)
+	case *wire.Plan:
+		var parents []string
+		for _, addr := range m.Parents {
+			parents = append(parents, w.nameOf(addr))
+		}
+		w.say(from, "plans for %s: parents %v, depth %d, to confirm: %v", to, parents, m.Depth, m.Confirm)
+	case *wire.PlanFailing:
+		w.say(from, "says that its plan is failing; trouble %d", m.Trouble)
 	case *wire.Notice:
 		w.say(from, "tells %s of %s: %q", to, fileName(m.Key), m.Waiting)
 	case *wire.Heartbeat:

@@ -14,12 +14,15 @@ type upload struct {
 	wire.Piece
 	content content
 	left    int64
+	// outOf is the sender's relay of the piece, and into the receiver's. Either may be nil.
+	outOf, into *relay
 }
 
 // Upload implements swarm.Host.
 func (p *process) Upload(to wire.Link, piece wire.Piece) {
 	l, f := to.(*link), p.slots[piece.Key].file
-	if !f.held.Test(uint(piece.Index)) {
+	outOf := p.slots[piece.Key].relays[piece.Index]
+	if !f.held.Test(uint(piece.Index)) && outOf == nil {
 		l.Send(&wire.Refuse{ID: piece.ID})
 		return
 	}
@@ -27,11 +30,14 @@ func (p *process) Upload(to wire.Link, piece wire.Piece) {
 		return
 	}
 	c := f.contents[piece.Index]
+	if outOf != nil {
+		c = outOf.from.content
+	}
 	if c.chained = c.chained || f.sealed; c.chained {
 		piece.Start[0] = 1
 	}
 	l.uploads = append(l.uploads, &upload{
-		Piece: piece, content: c, left: piece.Key.Layout().Length(piece.Index) - piece.Offset,
+		Piece: piece, content: c, outOf: outOf, left: piece.Key.Layout().Length(piece.Index) - piece.Offset,
 	})
 	if !l.uploading {
 		l.upload()
@@ -49,6 +55,7 @@ func (p *process) CancelUpload(to wire.Link, request uint32) {
 	if i := slices.IndexFunc(l.uploads, func(u *upload) bool { return u.ID == request }); i >= 0 {
 		l.uploads = slices.Delete(l.uploads, i, i+1)
 		l.Send(&wire.Refuse{ID: request})
+		l.resume()
 	}
 }
 
@@ -62,7 +69,18 @@ func (l *link) upload() {
 		w.after(pollPause, l.upload)
 		return
 	}
-	sent, through := l.write(u.left)
+	sendable, more := l.owner.sendable(u)
+	if !more {
+		l.uploads = l.uploads[1:]
+		l.Send(&wire.Refuse{ID: u.ID, Checking: true})
+		l.upload()
+		return
+	}
+	if l.starved = sendable <= 0; l.starved {
+		u.outOf.waiting = append(u.outOf.waiting, l)
+		return
+	}
+	sent, through := l.write(sendable)
 	l.delivery.Sent += sent
 	l.owner.usage.sent += sent
 	l.peer.usage.received += sent
@@ -76,6 +94,9 @@ func (l *link) upload() {
 		l.delivery.Acknowledged += sent
 		if sl := l.other.owner.slots[u.Key]; sl != nil && left > 0 && u.content.sound() {
 			sl.begun[u.Index] = max(sl.begun[u.Index], u.Key.Layout().Length(u.Index)-left)
+		}
+		if u.Relayed && left > 0 {
+			w.after(leastLatency(l.owner.machine, l.peer), func() { l.other.relayBurst(u, u.Key.Layout().Length(u.Index)-left) })
 		}
 		if u.left == 0 && !l.closed {
 			l.transmit(segment{piece: u})
@@ -95,6 +116,9 @@ func (p *process) arrive(l *link, u *upload) {
 		outcome = swarm.Stored
 		delete(sl.begun, u.Index)
 		p.store(sl.file, u.Index, u.content)
+	}
+	if u.into != nil && !u.into.ended {
+		p.StopRelaying(u.Key, u.Index)
 	}
 	p.core.Arrived(l, &u.Piece, outcome)
 }

@@ -6,6 +6,7 @@
 //
 //   - availability tracks who has and wants what;
 //   - lease chooses the fetchers, within what budget allows a file to cost and what uplink says a link can carry;
+//   - plan arranges the askers of a warm release in trees;
 //   - lookup asks the origin once for the whole site which files a name stands for;
 //   - compare shares the checks that a repository really has a private file;
 //   - federation polls the other sites, whose polls are answered in remote.go;
@@ -35,6 +36,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lookup"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/plan"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/core/rows"
@@ -85,6 +87,7 @@ type Coordinator struct {
 	replicas    replicas
 	paused      pauseRecord
 	mesh        mesh
+	planner     *plan.Planner
 	prover      prover
 	finder      holderFinder
 	seating     rows.Seating
@@ -125,6 +128,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	c.paused.kept = map[wire.Link]*wire.ReplicateBudget{}
 	c.statuses.byMember = map[wire.Addr]wire.MemberStatus{}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
+	c.planner = plan.New(c.send)
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
 	c.lookups.SetRegrouping(c.regrouping(now))
@@ -207,6 +211,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		}
 	case *wire.ReplicateAck:
 		c.replicas.confirm(now, link, m.Round)
+	case *wire.PlanFailing:
+		c.planner.Failing(now, c.tracker.Member(from.Addr), m)
 	case *wire.Goodbye:
 		c.goodbye(from)
 	case *wire.GiveUp:
@@ -285,7 +291,9 @@ func (c *Coordinator) Flush(now time.Time) {
 	if c.urgent {
 		c.urgent, c.planned = false, now
 		c.plan(now)
+		c.planner.Review(now)
 	}
+	c.planner.Flush(now)
 	c.tracker.SendRequests(c.send)
 	c.dispatch(now)
 	c.answerCheckpoints()

@@ -43,6 +43,7 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 			if h.Helping != wire.NotHelping && c.table.Helps(c.now, m, f) {
 				c.urgent = true
 			}
+			c.planner.Reported(m.Holding(h.Key))
 			meeting.introduce(m.Holding(h.Key), h, newGateway)
 		}
 	}

@@ -60,7 +60,7 @@ func (f *file) unexported() *bitset.BitSet {
 // one, with those pieces. It returns nil if there is none.
 func (n *neighbour) exportsFor() (*file, *bitset.BitSet) {
 	for _, v := range n.views {
-		if !n.outside || !v.wants || v.file.entry.share == nil {
+		if !n.outside || !v.wants || v.file.entry.share == nil || v.file.route() != nil {
 			continue
 		}
 		if pieces := v.file.unexported(); pieces.Any() {

@@ -51,6 +51,7 @@ func (r *rig) Begun(_ source.Key, piece int) int64 { return r.begun[piece] }
 func (r *rig) Recheck(_ source.Key, piece int)     { r.rechecks = append(r.rechecks, piece) }
 func (r *rig) Adopt(source.Key, []manifest.Hash)   { r.adopted++ }
 func (r *rig) AcceptCoded(wire.Link, source.Key)   { r.accepted++ }
+func (r *rig) StopRelaying(source.Key, int)        {}
 func (r *rig) SendLayer(wire.Link, source.Key)     {}
 
 func (r *rig) run(first, end int) *bitset.BitSet { return wiretest.Run(r.key, first, end) }

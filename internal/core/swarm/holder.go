@@ -56,8 +56,9 @@ func (k *rack) reviewOutlet() {
 		return
 	}
 	var outsiders []*neighbour
-	mates, sending := 0, 0
+	mates, sending, planned := 0, 0, false
 	for _, n := range k.neighbours {
+		planned = planned || n.follows != 0
 		switch {
 		case n.takesScarce() && n.outside:
 			outsiders = append(outsiders, n)
@@ -71,7 +72,7 @@ func (k *rack) reviewOutlet() {
 	o := &k.outlet
 	begin := func(p phase) { *o = outlet{phase: p, began: k.now} }
 	switch {
-	case mates == 0:
+	case mates == 0, planned:
 		begin(toAnyone)
 	case o.phase == toOwnRack:
 		for _, n := range outsiders {

@@ -82,7 +82,7 @@ func (s *Swarm) Needs(key source.Key) Needs {
 	}
 	return Needs{
 		Lonely:  s.lonely(f, false, false) || (f.gateway() && (s.lonely(f, true, false) || s.now.Sub(s.rack.mateLost) < linger)),
-		Starved: f.held != nil && !slices.ContainsFunc(f.views, s.supplies),
+		Starved: f.held != nil && f.route() == nil && !slices.ContainsFunc(f.views, s.supplies),
 		Gateway: f.gateway(),
 		First:   s.Rack != "" && !f.gateway() && f.began.Sub(f.release.began) < newFor,
 	}
@@ -118,7 +118,7 @@ func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
 		}
 	}
 	few := (len(dialled) < minDialled/sharers && len(all) < enough/sharers) ||
-		(len(all) < plenty/sharers && s.undersupplied && outside == f.gateway())
+		(len(all) < plenty/sharers && s.undersupplied && f.route() == nil && outside == f.gateway())
 	return few && len(f.views) < maxNeighbours/2 // In a site that is slow throughout, the search must end.
 }
 
@@ -133,7 +133,13 @@ func (s *Swarm) addConnections() {
 		}
 	}
 	wanted := min(int(s.down.intake/coreRate)+1, maxConnections)
-	if len(s.neighbours) >= wanted {
+	links, planned := 0, s.planned()
+	for _, n := range s.neighbours { // Links may linger from the last release, and under a plan only the parents' are used.
+		if slices.ContainsFunc(n.views, func(v *view) bool { return v.file.wants() && !v.leftToPlan() }) || followed(planned, n).Stripes != 0 {
+			links++
+		}
+	}
+	if links >= wanted {
 		return
 	}
 	rich := slices.DeleteFunc(slices.Clone(s.neighbours), func(n *neighbour) bool {
@@ -142,7 +148,7 @@ func (s *Swarm) addConnections() {
 			return v.has != nil && f.wants() && f.held != nil && v.has.DifferenceCardinality(f.held) >= 2*wellAhead
 		})
 	})
-	for i := range min(wanted-len(s.neighbours), maxNewConnections*len(rich)) {
+	for i := range min(wanted-links, maxNewConnections*len(rich)) {
 		s.dial(rich[i%len(rich)].link.Peer(), s.Site)
 	}
 }

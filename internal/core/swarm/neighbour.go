@@ -40,12 +40,13 @@ type neighbour struct {
 	viewOf map[source.Key]*view // the same, by file
 	turn   int                  // the view to ask from next
 
-	// slow and proven are the neighbour's verdict on its own uplink, and told what it last heard of this node's.
-	slow, proven bool
-	told         wire.Uplink
+	// slow, proven and hoards are the neighbour's verdict on its own uplink, and told what it last heard of this node's.
+	slow, proven, hoards bool
+	told                 wire.Uplink
 
 	downloader
 	uploader
+	child
 }
 
 func (n *neighbour) is(addr wire.Addr) bool { return n.link.Peer() == addr }
@@ -150,6 +151,8 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 		}
 	case *wire.Have:
 		s.hearHave(n, m)
+	case *wire.Follows:
+		n.follows, n.early = stripeSet(m.Stripes), stripeSet(m.Early)
 	case *wire.Bringing:
 		for _, r := range s.rack.hearBringing(n, m) {
 			s.cancel(func(other *request) bool { return other == r })
@@ -159,6 +162,7 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 	case *wire.Request:
 		s.serve(n, m)
 	case *wire.Cancel:
+		n.refuseParked(func(parked *wire.Request) bool { return parked.ID == m.ID })
 		s.Host.CancelUpload(link, m.ID)
 	case *wire.Refuse:
 		s.refused(n, m)

@@ -12,11 +12,13 @@ import (
 const (
 	newsShare    = 100
 	maxNewsPause = 100 * time.Millisecond
+	// Under a plan children are told at once, and the other neighbours need to know little until the plan ends.
+	plannedNewsPause = time.Second
 )
 
 // sendHaves announces newly gained pieces to the neighbours. If it is too soon for that, it returns when to try again.
 func (s *Swarm) sendHaves() (due time.Time) {
-	pause := maxNewsPause
+	pause := plannedNewsPause
 	news := false
 	for _, f := range s.order {
 		if f.news {
@@ -50,10 +52,13 @@ func (f *file) nearlyWhole() bool {
 }
 
 func (f *file) newsPause(now time.Time) time.Duration {
+	if r := f.route(); r != nil && !r.loose {
+		return plannedNewsPause
+	}
 	if f.nearlyWhole() {
 		return 0
 	}
-	return now.Sub(f.began) / newsShare
+	return min(now.Sub(f.began)/newsShare, maxNewsPause)
 }
 
 // needsNews reports whether the neighbour lacks any of the pieces that it has not been told about. If not, those pieces

@@ -23,7 +23,7 @@ const maxUnhashed = 256 << 20
 func (s *Swarm) pick(v *view) (pick.Choice, bool) {
 	f, n := v.file, v.neighbour
 	switch {
-	case f.held == nil || v.has == nil || !v.wanted() || v.barred() || f.state != wire.Partial:
+	case f.held == nil || v.has == nil || !v.wanted() || v.barred() || f.state != wire.Partial || v.leftToPlan():
 		return pick.Choice{}, false
 	case f.repair.guided && n.link != f.repair.guide, n.remote && !f.repair.guided:
 		return pick.Choice{}, false

@@ -35,6 +35,9 @@ type rack struct {
 	entryTime time.Duration
 	// mateLost is when a link inside the rack last ended. A gateway then asks again who has most, or it might import that.
 	mateLost time.Time
+	// These are for hoard.go. FromMate is when a mate last supplied a piece.
+	hoards   hoardWatch
+	fromMate time.Time
 	// These are for holder.go. HolderExported is when a holder in the rack last sent a piece to another.
 	outlet         outlet
 	holderExported time.Time
@@ -46,6 +49,7 @@ type entry struct {
 	share           *bitset.BitSet
 	place, gateways uint
 	serial          uint32 // as in wire.Bringing
+	hoard           hoard
 	// abroad are the pieces that have crossed the rack's link; see export.go.
 	abroad  bitset.BitSet
 	exports bool // as in wire.Bitfield
@@ -104,7 +108,7 @@ func (s *Swarm) appoint(r *release) {
 func (k *rack) pickOutside(v *view) (choice pick.Choice, ok bool) {
 	f := v.file
 	share := k.share(f) // The node exports by it too.
-	if v.has.DifferenceCardinality(f.held) == 0 {
+	if v.has.DifferenceCardinality(f.held) == 0 || k.leavesImportsToMates(f) {
 		return choice, false
 	}
 	if k.down.near(v.neighbour) {
@@ -174,7 +178,7 @@ func (k *rack) sound(n *neighbour) bool {
 func (k *rack) slowMate(n *neighbour) bool {
 	crawled := n.rate > 0 && n.rate < min(lateFactor*crawlRate, k.down.usual.outside/(2*lateFactor)) && !k.healthy(n)
 	keptUp := n.rate == 0 || lateFactor*n.rate > max(k.up.slowBelow, k.down.usual.outside)
-	return crawled || (n.slow && !keptUp)
+	return n.hoards || crawled || (n.slow && !keptUp)
 }
 
 // share returns the node's own pieces of a file. The sound gateways take them in turn, in the order of their addresses.

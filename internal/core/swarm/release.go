@@ -16,6 +16,8 @@ type release struct {
 	began, wanted time.Time
 	// gateway is set once the node may take its files from other racks; see rack.go.
 	gateway bool
+	// route is nil unless the release follows a plan; see route.go.
+	route *route
 }
 
 // tag returns the release as a wire.Request names it. It may be nil.

@@ -30,7 +30,8 @@ import (
 // Host does a swarm's I/O. No method may block or call the Swarm.
 type Host interface {
 	wire.Dialer
-	// Upload sends a piece from its offset on, or refuses its request. The host adds the piece's hashes.
+	// Upload sends a piece from its offset on, or refuses its request. The host adds the piece's hashes. For a
+	// request under a plan, the piece may still be arriving.
 	Upload(to wire.Link, piece wire.Piece)
 	// Begun returns how much the host has kept of a piece whose transfer was broken off.
 	Begun(key source.Key, piece int) int64
@@ -39,6 +40,8 @@ type Host interface {
 	AcceptCoded(from wire.Link, key source.Key)
 	// CancelUpload stops an upload and refuses its request, unless the whole piece has been sent already.
 	CancelUpload(to wire.Link, request uint32)
+	// StopRelaying refuses the uploads of a piece that the host has been passing on, and that may never arrive in full.
+	StopRelaying(key source.Key, piece int)
 	// SendLayer sends a sealed file's piece hashes.
 	SendLayer(to wire.Link, key source.Key)
 	// Adopt drops the pieces whose hashes differ from the given ones. Swarm.Load follows.
@@ -63,6 +66,8 @@ type Config struct {
 	EnsureOpen func(source.Key)
 	// Returned is told how a lease from another site ended.
 	Returned func(wire.Return)
+	// Tell sends the coordinator a message, if the node has one.
+	Tell func(wire.Message)
 	// ReadStalled, if set, returns for how long the disk has held up an upload of a file, or else all uploads.
 	ReadStalled func(source.Key) time.Duration
 }
@@ -116,6 +121,8 @@ type file struct {
 	unchained bool
 
 	held *bitset.BitSet // nil until loaded
+	// arriving are the pieces that the host is passing on as they come.
+	arriving bitset.BitSet
 	// asked are the pieces with a request that has not been cancelled.
 	asked *bitset.BitSet
 	// unsent are the pieces that the rest of the site may be able to get only from this node: no good uploader gave
@@ -246,6 +253,7 @@ func (s *Swarm) Tick() {
 	if turnedSlow := s.up.measureUplink(s.rack.outlet.count); turnedSlow {
 		s.slots.easeUplink()
 	}
+	s.rack.reviewHoards(s.order)
 	s.shareVerdict()
 	s.slots.updateSlots(s.order)
 	s.updateUploadQuota()
@@ -264,6 +272,7 @@ func (s *Swarm) Tick() {
 		}
 	}
 	s.reviewReleases()
+	s.reviewRoutes()
 	s.updateDownloadQuota()
 	s.pursueSuspects()
 	s.expireOffenders()
@@ -274,6 +283,7 @@ func (s *Swarm) Tick() {
 func (s *Swarm) Flush() (due time.Time) {
 	s.pursueImports()
 	s.rack.reviewBids()
+	s.followRoutes()
 	s.requestPieces()
 	s.rack.sendPromises()
 	due = s.invite()

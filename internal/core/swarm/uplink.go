@@ -109,6 +109,7 @@ func (s *Swarm) Uplink() wire.Uplink {
 		Rate: int64(u.rate), Proven: u.rate >= max(u.slowBelow, crawlRate), Slow: u.slow(),
 		Limiting: s.now.Sub(u.limited) < restTime,
 		Choked:   s.down.choked() && slices.ContainsFunc(s.order, (*file).wants),
+		Hoards:   s.rack.hoarding(),
 		Capped:   s.now.Sub(u.capped) < forgetRateAfter,
 	}
 }
@@ -149,7 +150,7 @@ func (u *uplink) measureUplink(count func(*neighbour, int64)) (turnedSlow bool) 
 func (s *Swarm) shareVerdict() {
 	verdict := s.Uplink()
 	for _, n := range s.neighbours {
-		if (n.told.Slow != verdict.Slow || (n.twin && n.told.Proven != verdict.Proven)) && !n.remote {
+		if (n.told.Slow != verdict.Slow || n.told.Hoards != verdict.Hoards || (n.twin && n.told.Proven != verdict.Proven)) && !n.remote {
 			n.told = verdict
 			n.link.Send(new(verdict))
 		}

@@ -150,10 +150,13 @@ func (s *Swarm) hearHave(n *neighbour, m *wire.Have) {
 		return
 	}
 	for _, piece := range m.Pieces {
-		v.has.Set(uint(piece))
-		if held := v.file.held; held == nil || !held.Test(uint(piece)) {
+		if held := v.file.held; held == nil {
 			v.invalidatePick()
+		} else if !held.Test(uint(piece)) {
+			v.invalidatePick()
+			v.noteFresh(s.now, piece)
 		}
+		v.has.Set(uint(piece))
 	}
 }
 
@@ -169,7 +172,11 @@ func (s *Swarm) gain(f *file, piece int) bool {
 		if !v.neighbour.remote {
 			v.unannounced = append(v.unannounced, piece)
 		}
+		if v.neighbour.follows.has(piece) && v.needsNews() {
+			v.tell()
+		}
 	}
 	s.cancel(func(r *request) bool { return r.file == f && r.piece == piece && r.job == nil })
+	s.serveParked(f, piece)
 	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/relay"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -20,6 +21,9 @@ const maxAssemblies = 64
 // assemblies are the partly received pieces of one file. An assembly outlives the transfer that began it, so that
 // another peer can send the rest. It is safe for concurrent use.
 type assemblies struct {
+	// relays are those that are passed on meanwhile.
+	relays relay.Set
+
 	mu     sync.Mutex // guards what follows, and is never held during I/O
 	pieces map[int]*assembly
 	// suspect are the pieces that failed with errMixed. They are never resumed again, so each later copy comes from a

@@ -7,6 +7,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/codec"
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
+	"github.com/kettle-swarm/kettle/internal/node/relay"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport"
@@ -30,6 +31,7 @@ func (t *Service) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
 		}
 	}
 	s.assembly, s.err = s.slot.assemblies.join(s.slot.file, piece)
+	s.beginRelay()
 	return s
 }
 
@@ -40,7 +42,8 @@ type sink struct {
 	piece    *wire.Piece
 	slot     *slot
 	assembly *assembly
-	offset   int64 // of the next chunk, in the piece
+	relay    *relay.Piece // or nil
+	offset   int64        // of the next chunk, in the piece
 	err      error
 	decoding
 
@@ -50,6 +53,7 @@ type sink struct {
 
 func (s *sink) Write(data chunk.Buffer) {
 	if s.err == nil {
+		s.relay.Add(data.Bytes)
 		began := time.Now()
 		s.err = s.assembly.write(s, data, s.offset)
 		s.offset += int64(len(data.Bytes))
@@ -65,13 +69,14 @@ func (s *sink) Decode(room, blocks []byte, offset int64) {
 }
 
 // Abort leaves what has arrived in the assembly, for the next transfer of the piece to resume.
-func (s *sink) Abort() {}
+func (s *sink) Abort() { s.relay.End() }
 
 func (s *sink) Commit() {
 	arriving := time.Since(s.began)
 	if s.err == nil {
 		s.err = s.assembly.commit()
 	}
+	s.relay.End()
 	if s.err == nil && s.assembly.writtenOnlyBy(s) {
 		s.keep(s.service.coded.library)
 	}

@@ -20,6 +20,10 @@ type uploads struct {
 // Upload implements swarm.Host.
 func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 	sl := u.openFiles.slots[piece.Key]
+	if arriving := sl.assemblies.relays.Find(piece.Index); arriving != nil { // A relay ends only once its piece is held, or lost.
+		u.uploadArriving(to, piece, sl, arriving)
+		return
+	}
 	claim, held := sl.file.Claim(piece.Index)
 	var mayLeave bool
 	if piece.Owners, mayLeave = u.openFiles.owners(piece.Key); !held || !mayLeave {

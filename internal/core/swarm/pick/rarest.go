@@ -1,6 +1,7 @@
 package pick
 
 import (
+	"math"
 	"math/bits"
 	"math/rand/v2"
 )
@@ -48,9 +49,7 @@ func (r *Rarest) Choose(o *Offer) (best Choice, ok bool) {
 // KeepScarce takes off the offer every piece that another neighbour has.
 func (o *Offer) KeepScarce() {
 	for _, words := range o.Others {
-		for i := range o.Open {
-			o.Open[i] &^= words[i]
-		}
+		o.Drop(words, math.MaxUint64)
 	}
 }
 

@@ -1,0 +1,111 @@
+// Package plan arranges the machines that ask for a warm release in two trees, each of which carries every other piece.
+//
+// When a release spreads from a few holders, every port must be full from the first moment to the last. A mesh fills its
+// links only once neighbours hold different pieces, and that backlog is still there at the end. In the trees (trees.go) each
+// machine and each rack receives one copy and sends at most one, and the last machine is only a few pieces behind the first.
+//
+// A plan takes in machines that ask near its start, and replaces one that has stopped (broadcast.go). At any other trouble it ends for
+// good, and the mesh, whose links have stayed open, does the rest. So a plan can cost time, but decides nothing else.
+// journal/planned-trees.md has the measurements.
+//
+// The package does no I/O and reads no clock.
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Planner has the broadcasts of one site.
+type Planner struct {
+	send       func(wire.Addr, wire.Message)
+	broadcasts []*broadcast // in the order in which they were first asked for
+	byRelease  map[uint64]*broadcast
+}
+
+// New returns a planner that sends its plans to members with the given function.
+func New(send func(wire.Addr, wire.Message)) *Planner {
+	return &Planner{send: send, byRelease: map[uint64]*broadcast{}}
+}
+
+// Reported takes a holding that has just been reported.
+func (p *Planner) Reported(h *availability.Holding) {
+	if !h.Wants() || !wire.Plannable(h.File().Key) {
+		return
+	}
+	b := p.byRelease[h.Want.Release]
+	if b == nil {
+		if holders := len(h.File().Tally().Sealed); holders == 0 || holders > maxHolders || h.Held().Any() {
+			return
+		}
+		b = p.add(h.Want.Release)
+	}
+	b.asks(h)
+}
+
+func (p *Planner) add(release uint64) *broadcast {
+	b := &broadcast{release: release, send: p.send, places: map[*availability.Member]*place{}}
+	p.broadcasts, p.byRelease[release] = append(p.broadcasts, b), b
+	return b
+}
+
+// Failing takes a member's complaint. If an earlier coordinator made the plan, the member is told that it has ended.
+func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire.PlanFailing) {
+	switch b := p.byRelease[complaint.Release]; {
+	case b == nil || b.phase != running || b.places[m] == nil:
+		p.send(m.Addr, &wire.Plan{Release: complaint.Release})
+	case complaint.Trouble == wire.LeftPlan, complaint.Trouble == wire.RackLags && !b.farAhead(b.places[m]):
+		b.end()
+	case complaint.Trouble == wire.ExitLags:
+		b.tryAnotherExit()
+	case complaint.Trouble == wire.StripeStopped:
+		b.suspect(now, slices.Concat(b.places[m].ancestors(0), b.places[m].ancestors(1)))
+	}
+}
+
+// Review looks for members and holders that have finished or stopped. Call it at each tick, and when a member's presence changes.
+func (p *Planner) Review(now time.Time) {
+	p.broadcasts = slices.DeleteFunc(p.broadcasts, func(b *broadcast) bool {
+		if b.review(now); len(b.files) > 0 {
+			return false
+		}
+		delete(p.byRelease, b.release)
+		return true
+	})
+	for _, b := range p.broadcasts {
+		if b.phase == running {
+			b.chooseHolders(p.load)
+		}
+	}
+}
+
+// load counts the broadcasts that a holder could supply.
+func (p *Planner) load(holder *availability.Member) (count int) {
+	for _, b := range p.broadcasts {
+		if len(b.files) > 0 && sealed(holder, b.files[0]) {
+			count++
+		}
+	}
+	return count
+}
+
+// Flush sends the members whose parents have changed their new plans.
+func (p *Planner) Flush(now time.Time) {
+	for _, b := range p.broadcasts {
+		b.judgeSuspects(now)
+		if b.phase == gathering && b.changed && b.worthPlanning() {
+			b.phase = running
+		}
+		if b.phase == running && b.changed && b.mayRearrange(now) {
+			b.chooseHolders(p.load)
+		}
+		if b.phase != running {
+			b.changed = false
+		} else if b.changed && b.mayRearrange(now) {
+			b.rearrange(now)
+		}
+	}
+}

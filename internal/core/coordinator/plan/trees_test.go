@@ -1,0 +1,78 @@
+package plan
+
+import (
+	"math/bits"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+type machine struct{ rack, place int }
+
+var holder = machine{0, -1}
+
+func arranged(local bool, sizes []int) map[machine][wire.Stripes]machine {
+	racks := make([][]machine, len(sizes))
+	for rack, size := range sizes {
+		for place := range size {
+			racks[rack] = append(racks[rack], machine{rack, place})
+		}
+	}
+	parents := map[machine][wire.Stripes]machine{}
+	arrange(holder, local, racks, func(m machine, stripe int, parent machine) {
+		both := parents[m]
+		both[stripe] = parent
+		parents[m] = both
+	})
+	return parents
+}
+
+func TestEveryMachineAndRackTakesOneCopyAndSendsAtMostOne(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sizes, local := rapid.SliceOfN(rapid.IntRange(1, 40), 1, 40).Draw(t, "racks"), rapid.Bool().Draw(t, "local")
+		parents := arranged(local, sizes)
+		sent, in, out := map[machine]int{}, make([]int, len(sizes)), make([]int, len(sizes))
+		deepest := 3*bits.Len(uint(len(sizes))) + bits.Len(40) + 8
+		for rack, size := range sizes {
+			for place := range size {
+				for stripe, parent := range parents[machine{rack, place}] {
+					if sent[parent]++; parent.rack != rack {
+						in[rack]++
+						out[parent.rack]++
+					}
+					for depth := 1; parent != holder; depth, parent = depth+1, parents[parent][stripe] {
+						if depth > deepest {
+							t.Fatalf("machine %d of rack %d is over %d hops from the holder", place, rack, deepest)
+						}
+					}
+				}
+			}
+		}
+		for m, stripes := range sent {
+			if stripes > wire.Stripes {
+				t.Errorf("%v sends %d stripes", m, stripes)
+			}
+		}
+		for rack := range sizes {
+			if want := min(rack, 1) * wire.Stripes; in[rack] != want || out[rack] > wire.Stripes {
+				t.Errorf("%d stripes enter rack %d, and %d leave it", in[rack], rack, out[rack])
+			}
+		}
+	})
+}
+
+func TestANewcomerMovesFewMachines(t *testing.T) {
+	for size := 1; size < 300; size++ {
+		before, after, moved := arranged(true, []int{size}), arranged(true, []int{size + 1}), 0
+		for m, parents := range before {
+			if after[m] != parents {
+				moved++
+			}
+		}
+		if moved > 2 {
+			t.Errorf("the machine that joins %d gives %d of them new parents", size, moved)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package swarm
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+)
+
+// A gateway with a poor uplink takes its share of pieces into the rack at full speed, and cannot pass them on. Its mates
+// would wait for all of those, since no piece that a mate has is brought in again. A rate shows that poorly: the gateway
+// sends to few mates at once, so each sees a usual rate. What shows it is the hoard itself.
+
+// leastHoard is how many pieces must stay with a gateway for a whole review, while its uplink is full.
+const leastHoard = 2
+
+// hoard has the pieces of one file that the node has brought into its rack, and has yet to send to a mate.
+type hoard struct {
+	// pieces are all of them, and older those that were there at the last review too.
+	pieces, older bitset.BitSet
+}
+
+func (h *hoard) passOn(piece int) {
+	h.pieces.Clear(uint(piece))
+	h.older.Clear(uint(piece))
+}
+
+// noteSupply is called when a neighbour has supplied a new piece.
+func (k *rack) noteSupply(n *neighbour, f *file, piece int) {
+	if !n.outside {
+		k.fromMate = k.now
+	} else if f.route() == nil {
+		f.entry.hoard.pieces.Set(uint(piece))
+	}
+}
+
+// hoardWatch decides whether the node is hoarding.
+type hoardWatch struct{ reviewed, until time.Time }
+
+// hoarding reports whether the node's mates should bring in again what only it has.
+func (k *rack) hoarding() bool { return k.now.Before(k.hoards.until) }
+
+// reviewHoards is called at each tick.
+func (k *rack) reviewHoards(files []*file) {
+	if k.Rack == "" || k.now.Sub(k.hoards.reviewed) < sampleTime/2+k.entryTime {
+		return
+	}
+	var stale uint
+	for _, f := range files {
+		h, awaited := &f.entry.hoard, false
+		for _, v := range f.views {
+			if n := v.neighbour; v.has != nil && !n.outside && !n.remote && !n.hoards {
+				h.pieces.InPlaceDifference(v.has)
+				awaited = awaited || v.wants
+			}
+		}
+		if awaited {
+			stale += h.pieces.IntersectionCardinality(&h.older)
+		}
+		h.pieces.CopyFull(&h.older)
+	}
+	if stale >= leastHoard && k.up.clear.Before(k.hoards.reviewed) {
+		k.hoards.until = k.now.Add(restTime)
+	}
+	k.hoards.reviewed = k.now
+}
+
+// leavesImportsToMates reports whether a hoarding node can get on with a file from inside its rack.
+func (k *rack) leavesImportsToMates(f *file) bool {
+	return k.hoarding() && slices.ContainsFunc(f.views, func(v *view) bool {
+		return v.partner() && k.sound(v.neighbour) && !k.stuck(v.neighbour)
+	}) && k.now.Sub(k.fromMate) < stuckAfter
+}
