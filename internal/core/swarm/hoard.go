@@ -35,7 +35,11 @@ func (k *rack) noteSupply(n *neighbour, f *file, piece int) {
 }
 
 // hoardWatch decides whether the node is hoarding.
-type hoardWatch struct{ reviewed, until time.Time }
+type hoardWatch struct {
+	reviewed, until time.Time
+	// sent and received are the node's totals at the last review.
+	sent, received int64
+}
 
 // hoarding reports whether the node's mates should bring in again what only it has.
 func (k *rack) hoarding() bool { return k.now.Before(k.hoards.until) }
@@ -59,10 +63,12 @@ func (k *rack) reviewHoards(files []*file) {
 		}
 		h.pieces.CopyFull(&h.older)
 	}
-	if stale >= leastHoard && k.up.clear.Before(k.hoards.reviewed) {
+	// A sound uplink has a hoard too while it supplies mates that asked later, but sends as much as the node receives.
+	poor := k.up.clear.Before(k.hoards.reviewed) && 2*(k.up.sent-k.hoards.sent) < k.down.received-k.hoards.received
+	if stale >= leastHoard && poor {
 		k.hoards.until = k.now.Add(restTime)
 	}
-	k.hoards.reviewed = k.now
+	k.hoards.reviewed, k.hoards.sent, k.hoards.received = k.now, k.up.sent, k.down.received
 }
 
 // leavesImportsToMates reports whether a hoarding node can get on with a file from inside its rack.

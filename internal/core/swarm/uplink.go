@@ -32,6 +32,8 @@ type uplink struct {
 	// latest is the rate in the tick that ended at counted.
 	latest  float64
 	counted time.Time
+	// sent is all that has been delivered.
+	sent int64
 	// limited is when a limited sample last set the rate, and acquitted is set once that verdict has ended.
 	limited   time.Time
 	acquitted bool
@@ -75,6 +77,7 @@ func (u *uplink) noteCap(now time.Time, capped bool) bool {
 // count takes the bytes that have been delivered since the last tick.
 func (u *uplink) count(now time.Time, bytes int64) {
 	u.latest, u.counted = float64(bytes)/now.Sub(u.counted).Seconds(), now
+	u.sent += bytes
 	u.recent.bytes += bytes
 	u.backlog.bytes += bytes
 	if now.Sub(u.measured) > forgetRateAfter {
