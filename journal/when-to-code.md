@@ -40,8 +40,8 @@ Compression would then have come to every release on links of 1 Gbit/s, at a cor
 - **So did a busy machine.** With 30 links, reads that take 3% of each link's time add up to a whole sample. Steps on loopback crossed at 1.1%, which is the thorough size. The waits must now also exceed the time spent decoding, and a sender's waits the time spent coding. They then crossed at 2.9 to 3.1%.
 - **A file with no base closed the gate for the next.** I allowed 0.5 ns a byte for a search that saves nothing. On a loaded machine it took that long, and links then tried only one frame in 33.
   Steps of 32 MB that followed an unrelated file crossed at 13 to 50%. With 2.5 ns they cross at the size of their deltas.
-- **An unknown link counted as fast.** Under the race detector a coder is as slow as a disk, and a step over a link of 1 MiB/s crossed at 10% in one run of four.
-  A wrong raw frame costs far more than a wrong delta, so raw frames now need proof of the link's speed.
+- **The same again, under the race detector**, where a search takes 3 ns a byte. A step over a link of 1 MiB/s crossed at 10% in one run of four. I first blamed the sender for taking an unknown link
+  for a fast one. That was a fault too: on loopback up to 80% of a step went raw, and 1 to 2% cross now that raw frames need proof of the link's speed. But the cure was to let a search take a tenth of the link's time.
 
 ## What stands in the way
 

@@ -34,6 +34,8 @@ const (
 	// searchTime is what coding may take while it saves nothing. Finding that there is no base takes a tenth of this, even
 	// on a busy machine. A link that gave up then would miss the base of its next file.
 	searchTime = 2.5
+	// searchShare is the share of the time on the link that such a search may take besides.
+	searchShare = 0.1
 )
 
 const (
@@ -108,7 +110,7 @@ func (c *costs) choose(coder Coder, now time.Time) (effort codec.Effort, code bo
 	bothEnds := coding + c.saving*float64(coder.Reception.Decoding)/wire.DecodingUnit
 	// Raw frames on a slow link can take a hundred times as long, and deltas from a slow disk at most twice, since the disk
 	// must take the new bytes too. So a link counts as no faster than the peer has been seen to receive.
-	saved := c.saving * (rawTime + max(link, timeAt(coder.Reception.Rate)))
+	saved := max(c.saving, searchShare) * (rawTime + max(link, timeAt(coder.Reception.Rate)))
 	if keepsUp || bothEnds <= searchTime+saved || c.skipped == retryCodingAfter {
 		c.skipped = 0
 		return effort, true

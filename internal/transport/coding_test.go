@@ -113,20 +113,21 @@ func TestTheEffortSuitsTheSlowestPartOfThePath(t *testing.T) {
 		pause              time.Duration
 		want               string
 	}{
-		"a thin link":                        {coder: 1e9, link: 10e6, ratio: plain, want: thorough},
-		"a fast link":                        {coder: 5e9, link: 3e9, ratio: delta, want: quick},
-		"a fast link, on a busy machine":     {coder: 500e6, link: 3e9, ratio: delta, reception: wire.Reception{Rate: 3e9}, want: quick},
-		"a fast link, and little to save":    {coder: 200e6, link: 3e9, ratio: plain, reception: wire.Reception{Rate: 3e9}, want: raw},
-		"no base, on a busy machine":         {coder: 1e9, link: 3e9, ratio: 1, want: quick},
-		"a fast link under a ceiling":        {coder: 1e9, link: 3e9, ratio: plain, ceiling: 100e6, want: thorough},
-		"a full port that no write shows":    {coder: 100e6, link: 3e9, ratio: delta, reception: wire.Reception{Rate: 7e6, Full: true}, want: thorough},
-		"a full port that is fast":           {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Rate: 3e9, Full: true}, want: quick},
-		"a receiver short of CPU":            {coder: 5e9, link: 250e6, ratio: plain, want: quick},
-		"a base on a slow disk":              {coder: 50e6, link: 200e6, ratio: delta, reception: wire.Reception{Rate: 200e6}, want: raw},
-		"a slow coder, and an unproven link": {coder: 50e6, link: 3e9, ratio: delta, want: quick},
-		"a slow disk at the receiver":        {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Decoding: 10 * wire.DecodingUnit, Rate: 3e9}, want: raw},
-		"a slow disk, and a far slower port": {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Decoding: 10 * wire.DecodingUnit, Rate: 7e6, Full: true}, want: thorough},
-		"a process that was paused":          {coder: 1e9, link: 100e6, ratio: plain, pause: time.Minute, want: thorough},
+		"a thin link":                           {coder: 1e9, link: 10e6, ratio: plain, want: thorough},
+		"a fast link":                           {coder: 5e9, link: 3e9, ratio: delta, want: quick},
+		"a fast link, on a busy machine":        {coder: 500e6, link: 3e9, ratio: delta, reception: wire.Reception{Rate: 3e9}, want: quick},
+		"a fast link, and little to save":       {coder: 200e6, link: 3e9, ratio: plain, reception: wire.Reception{Rate: 3e9}, want: raw},
+		"no base, a starved coder, a thin link": {coder: 100e6, link: 1e6, ratio: 1, reception: wire.Reception{Rate: 1e6}, want: thorough},
+		"no base, on a busy machine":            {coder: 1e9, link: 3e9, ratio: 1, reception: wire.Reception{Rate: 3e9}, want: quick},
+		"a fast link under a ceiling":           {coder: 1e9, link: 3e9, ratio: plain, ceiling: 100e6, want: thorough},
+		"a full port that no write shows":       {coder: 100e6, link: 3e9, ratio: delta, reception: wire.Reception{Rate: 7e6, Full: true}, want: thorough},
+		"a full port that is fast":              {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Rate: 3e9, Full: true}, want: quick},
+		"a receiver short of CPU":               {coder: 5e9, link: 250e6, ratio: plain, want: quick},
+		"a base on a slow disk":                 {coder: 50e6, link: 200e6, ratio: delta, reception: wire.Reception{Rate: 200e6}, want: raw},
+		"a slow coder, and an unproven link":    {coder: 50e6, link: 3e9, ratio: delta, want: quick},
+		"a slow disk at the receiver":           {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Decoding: 10 * wire.DecodingUnit, Rate: 3e9}, want: raw},
+		"a slow disk, and a far slower port":    {coder: 5e9, link: 3e9, ratio: delta, reception: wire.Reception{Decoding: 10 * wire.DecodingUnit, Rate: 7e6, Full: true}, want: thorough},
+		"a process that was paused":             {coder: 1e9, link: 100e6, ratio: plain, pause: time.Minute, want: thorough},
 	} {
 		var costs costs
 		counts, now := map[string]int{}, time.Unix(1e9, 0)

@@ -22,6 +22,20 @@ func TestConnectionsAreAddedOnlyAsFarAsTheLinkCanUseThem(t *testing.T) {
 	}
 }
 
+func TestLinksThatLingerFromTheLastReleaseDoNotCountAsConnections(t *testing.T) {
+	r := newRig(1000, 0, 1)
+	r.meet(0, r.run(0, 1000))
+	const idle = 5
+	for n := range idle {
+		r.Receive(r.meet(1+n, r.run(0, 0)), &wire.Decline{Key: r.key})
+	}
+	r.Flush()
+	r.neighbours[0].rate = 400e6
+	if r.addConnections(); r.Neighbours() != 3+idle {
+		t.Errorf("there are %d links, of which %d are idle", r.Neighbours(), idle)
+	}
+}
+
 func TestTheNextPieceIsRequestedBeforeTheLastEnds(t *testing.T) {
 	r := newRig(100, 0, 1)
 	link := r.meet(0, r.run(0, 100))
