@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	handles "github.com/kettle-swarm/kettle/internal/node/files"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -30,7 +31,7 @@ func TestFilesThatAreLentOneByOneShareASaveOfTheirListing(t *testing.T) {
 
 	resume := n.StallCatalog()
 	for _, e := range listing.Files {
-		if err := n.Lend(ctx, target, listing, e, "", func(storage.Excerpt) {}); err != nil {
+		if err := n.Lend(ctx, handles.Request{Target: target, Listing: listing, Sources: handles.FromStore}, e, func(context.Context, *handles.File) {}); err != nil {
 			t.Errorf("%s: %v", e.Path, err)
 		}
 	}
@@ -55,7 +56,7 @@ func TestAPinRequiresTheFilesThatAPullFoundInItsFolder(t *testing.T) {
 		t.Fatal(err)
 	}
 	small := listing.Files[slices.IndexFunc(listing.Files, func(e source.Entry) bool { return e.Path == config.Path })]
-	if err := n.Lend(t.Context(), target, listing, small, "", func(storage.Excerpt) {}); err != nil {
+	if err := n.Lend(t.Context(), handles.Request{Target: target, Listing: listing, Sources: handles.FromStore}, small, func(context.Context, *handles.File) {}); err != nil {
 		t.Fatal(err)
 	}
 	pin := inventory.Request{Action: inventory.Pin, Names: []string{model}}

@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/chunk"
-	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
 // spansAhead is how many checked spans may wait to be sent. With fewer, each side sleeps after every span.
@@ -15,17 +14,17 @@ const spansAhead = 8
 // readersAhead bounds the responses that are read ahead, and so the memory that slow clients tie up.
 var readersAhead = semaphore.NewWeighted(8)
 
-// copyAhead is file.Copy, but reads and checks the next bytes while it sends, since that takes as long.
-func copyAhead(w io.Writer, file storage.Excerpt, start, end int64) (sent int64, err error) {
+// copyAhead is copyTo, but reads and checks the next bytes while it sends, since that takes as long.
+func copyAhead(w io.Writer, start, end int64, copyTo func(w io.Writer, start, end int64) (int64, error)) (sent int64, err error) {
 	if end-start <= chunk.MaxLength || !readersAhead.TryAcquire(1) {
-		return file.Copy(w, start, end)
+		return copyTo(w, start, end)
 	}
 	defer readersAhead.Release(1)
 	queue := spanQueue{make(chan chunk.Buffer, spansAhead), make(chan struct{})}
 	var readErr error
 	go func() {
 		defer close(queue.spans)
-		_, readErr = file.Copy(queue, start, end)
+		_, readErr = copyTo(queue, start, end)
 	}()
 	for span := range queue.spans {
 		if err == nil {

@@ -45,7 +45,7 @@ func TestReadingAheadSendsOnlyRightBytesAndCountsThem(t *testing.T) {
 	} {
 		client := &leaver{takes: c.takes}
 		excerpt := storage.Excerpt{Data: bytes.NewReader(c.data), Layout: file.Layout(), Layer: file.Pieces}
-		sent, err := copyAhead(client, excerpt, start, size)
+		sent, err := copyAhead(client, start, size, excerpt.Copy)
 		if !errors.Is(err, c.err) || sent != int64(client.Len()) || !bytes.Equal(client.Bytes(), right[start:c.end]) {
 			t.Errorf("%s: it counts %d bytes of %d, and ends with %v", name, sent, client.Len(), err)
 		}

@@ -52,7 +52,7 @@ func TestPagesStayWithTheirCommit(t *testing.T) {
 	_, err := w.hub.Commit("org/model", "refs/pr/1", many)
 	w.must(err)
 	first := w.do("GET /api/models/org/model/tree/refs%2Fpr%2F1")
-	_, err = w.hub.Commit("org/model", "refs/pr/1", files)
+	_, err = w.hub.Commit("org/model", "refs/pr/1", modelFiles)
 	w.must(err)
 	next, _ := strings.CutSuffix(strings.TrimPrefix(first.Header.Get("Link"), "<"), `>; rel="next"`)
 	second := w.do("GET " + next)

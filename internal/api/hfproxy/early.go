@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/files"
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
@@ -26,18 +28,21 @@ const (
 )
 
 // awaitFile returns once a loan is ready. It may send most of the response meanwhile.
-func (t *transfer) awaitFile(loan *share[storage.Excerpt], deadline <-chan time.Time) error {
+func (t *transfer) awaitFile(loan *share[*files.File], deadline <-chan time.Time) error {
 	if err := t.await(loan.ready, t.watchInflow(), deadline); err != nil || loan.isReady() {
 		return err
 	}
-	remote, leave := t.borrowRemote()
+	remote, leave := t.borrow(files.FromHolders)
 	defer leave(linger)
 	if err := t.await(remote.ready, loan.isReady, deadline); err != nil || loan.isReady() {
 		return err
 	}
 	if file := t.node.Arriving(t.entry.Key); remote.err == nil && file != nil {
-		t.early, t.digest = remote.value.Layer(), cmp.Or(t.digest, remote.value.Digest())
-		if err := t.sendEarly(file, loan); err != nil {
+		if err := t.keepTo(remote.value); err != nil {
+			return err
+		}
+		t.digest = cmp.Or(t.digest, remote.value.Digest())
+		if err := t.sendEarly(file, remote.value.Holders().Layer(), loan); err != nil {
 			return err
 		}
 	}
@@ -50,7 +55,7 @@ func (t *transfer) awaitFile(loan *share[storage.Excerpt], deadline <-chan time.
 // watchInflow returns a function that reports whether the file is coming fast and in order, or nil if it is too small for that.
 func (t *transfer) watchInflow() func() bool {
 	layout := t.entry.Key.Layout()
-	if t.doubted || t.owesDigest() || layout.Pieces() < 4*earlyPieces {
+	if t.owesDigest() || layout.Pieces() < 4*earlyPieces {
 		return nil
 	}
 	var before uint
@@ -73,8 +78,8 @@ func (t *transfer) watchInflow() func() bool {
 }
 
 // sendEarly sends pieces as they come, until the loan is ready or a piece is not as expected.
-func (t *transfer) sendEarly(file *storage.File, loan *share[storage.Excerpt]) error {
-	excerpt := file.ExcerptBy(t.early)
+func (t *transfer) sendEarly(file *storage.File, layer []manifest.Hash, loan *share[*files.File]) error {
+	excerpt := file.ExcerptBy(layer)
 	for moved := time.Now(); !loan.isReady() && t.r.Context().Err() == nil; {
 		start, end := t.span.start+t.sent, t.span.end-1
 		if gap, found := file.Held().NextClear(uint(start / excerpt.Layout.PieceLength)); found {
@@ -93,7 +98,7 @@ func (t *transfer) sendEarly(file *storage.File, loan *share[storage.Excerpt]) e
 			time.Sleep(min(earlyPause+idle/2, pollPause))
 			continue
 		}
-		n, err := copyAhead(t, excerpt, start, end)
+		n, err := copyAhead(t, start, end, excerpt.Copy)
 		t.sent, moved = t.sent+n, time.Now()
 		if _, bad := errors.AsType[*storage.BadPieceError](err); bad {
 			return nil

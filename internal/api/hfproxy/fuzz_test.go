@@ -57,7 +57,7 @@ func FuzzSpan(f *testing.F) {
 // FuzzRequest sends any request, with no token, to the endpoint of a real node.
 func FuzzRequest(f *testing.F) {
 	origin, err := hub.Start(hub.Config{Sites: []hub.Site{{Name: site}}, Repos: []hub.Repo{
-		{Name: "org/model", Files: []hub.File{files[0], files[1], files[3]}},
+		{Name: "org/model", Files: []hub.File{modelFiles[0], modelFiles[1], modelFiles[3]}},
 		{Name: "org/private", Files: []hub.File{{Path: "secret.bin", Size: 500}}, Access: hub.Private, Tokens: []string{"good"}},
 	}})
 	if err != nil {

@@ -27,7 +27,7 @@ const (
 	branchURL = "/org/model/resolve/main/" + shard
 )
 
-var files = []hub.File{
+var modelFiles = []hub.File{
 	{Path: "config.json", Size: 100, Plain: true},
 	{Path: "empty", Plain: true},
 	{Path: shard, Size: shardSize},
@@ -57,12 +57,12 @@ func newWorld(t *testing.T, adjust ...func(*hub.Config, *timing)) *world {
 	t.Parallel()
 	w := &world{T: t, data: t.TempDir(), timing: usualTiming}
 	cfg := hub.Config{Sites: []hub.Site{{Name: site}}, Repos: []hub.Repo{
-		{Name: "org/model", Files: files, Info: map[string]any{"tags": []string{"base_model:mistralai/x"}}},
-		{Name: "datasets/org/data", Files: files},
-		{Name: "kernels/org/kernel", Files: files},
-		{Name: "gpt2", Files: files[:1]},
-		{Name: "org/private", Files: files, Access: hub.Private, Tokens: []string{"good"}},
-		{Name: "org/gated", Files: files, Access: hub.Gated, Tokens: []string{"good"}},
+		{Name: "org/model", Files: modelFiles, Info: map[string]any{"tags": []string{"base_model:mistralai/x"}}},
+		{Name: "datasets/org/data", Files: modelFiles},
+		{Name: "kernels/org/kernel", Files: modelFiles},
+		{Name: "gpt2", Files: modelFiles[:1]},
+		{Name: "org/private", Files: modelFiles, Access: hub.Private, Tokens: []string{"good"}},
+		{Name: "org/gated", Files: modelFiles, Access: hub.Gated, Tokens: []string{"good"}},
 	}}
 	for _, f := range adjust {
 		f(&cfg, &w.timing)

@@ -323,6 +323,6 @@ func (t *transfer) sendHeld(held Release) (answered bool, err error) {
 		sum.Sum(t.digest[:0])
 		t.heldDigests.Store(t.entry.Key, t.digest)
 	}
-	err = t.send(t, excerpt)
+	_, err = copyAhead(t, t.span.start, t.span.end, excerpt.Copy)
 	return t.begun, err
 }

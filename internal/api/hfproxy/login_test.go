@@ -72,7 +72,7 @@ func TestAPinThatWasMadeUnderA429OutlastsADeletion(t *testing.T) {
 
 // pinUnderLimits plays the steps of a story, and returns the content of the file that it pulls.
 func pinUnderLimits(t *testing.T, story string) (*world, string) {
-	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = files[2:3] })
+	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = modelFiles[2:3] })
 	w.isPrivate("datasets/org/data", http.StatusUnauthorized)
 	var toStrangers, toAll atomic.Int32
 	for _, path := range []string{"/api/models/org/model/", "/org/model/"} {

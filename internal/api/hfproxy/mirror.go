@@ -21,8 +21,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/internal/node/ranges"
-	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/node/files"
 	"github.com/kettle-swarm/kettle/internal/storage/convert"
 )
 
@@ -47,8 +46,7 @@ type Mirror struct {
 	leads    *nameBook
 	timing   timing
 	listings *shares[question, answer]
-	loans    *shares[loanName, storage.Excerpt]
-	remotes  *shares[loanName, *ranges.File]
+	loans    *shares[loanName, *files.File]
 	traffic  *traffic
 	logged   *ttlcache.Cache[logLine, struct{}]
 	// writes has the repositories that were changed through the mirror, and unlistable those that have too many files.
@@ -94,8 +92,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())
 	m.listings = newShares[question, answer](ctx, &m.workers)
-	m.loans = newShares[loanName, storage.Excerpt](ctx, &m.workers)
-	m.remotes = newShares[loanName, *ranges.File](ctx, &m.workers)
+	m.loans = newShares[loanName, *files.File](ctx, &m.workers)
 	return m
 }
 

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"hash"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/files"
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
 )
 
@@ -33,21 +33,20 @@ func (t *transfer) outwaitHolders(deadline <-chan time.Time) error {
 }
 
 // passOn sends the rest of the response from a file's holders. If that is all of the file, its end waits for the check of its digest.
-func (t *transfer) passOn(file *ranges.File) error {
-	if t.contradicts(file.Layer()) {
-		return t.errFalseHolder()
+func (t *transfer) passOn(file *files.File) error {
+	if err := t.keepTo(file); err != nil {
+		return err
 	}
-	t.early = file.Layer()
 	start := t.span.start + t.sent
 	body, checked := io.Writer(reserving{t}), t.span.end-t.span.start == t.span.size && !t.digest.IsZero()
 	if checked {
 		// What the store has sent is read again. It has the same piece hashes, and so the same bytes.
-		if _, err := file.Copy(&t.passed, t.passed.length, start, t.awaitPart); err != nil {
+		if _, err := file.CopyWaiting(t.r.Context(), &t.passed, t.passed.length, start, t.awaitPart); err != nil {
 			return err
 		}
 		body = io.MultiWriter(body, &t.passed)
 	}
-	sent, err := file.Copy(body, start, t.span.end, t.awaitPart)
+	sent, err := file.CopyWaiting(t.r.Context(), body, start, t.span.end, t.awaitPart)
 	if t.sent += sent; err != nil {
 		return err
 	}
@@ -58,9 +57,13 @@ func (t *transfer) passOn(file *ranges.File) error {
 	return err
 }
 
-// contradicts reports whether bytes have been sent by other piece hashes than these.
-func (t *transfer) contradicts(layer []manifest.Hash) bool {
-	return t.sent > 0 && t.early != nil && !slices.Equal(t.early, layer)
+// keepTo notes that bytes will be sent from a handle. It fails if some have been sent by other piece hashes.
+func (t *transfer) keepTo(file *files.File) error {
+	if t.sent > 0 && !t.root.IsZero() && t.root != file.Root() {
+		return t.errFalseHolder()
+	}
+	t.root = file.Root()
+	return nil
 }
 
 // prefixSum is the hash of a file's first bytes.

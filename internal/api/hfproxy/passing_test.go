@@ -13,7 +13,7 @@ import (
 )
 
 func TestAFileThatPassesThroughIsNotFinishedUnlessItHasItsDigest(t *testing.T) {
-	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = files[2:3] })
+	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = modelFiles[2:3] })
 	content, _ := w.content(shard)
 	w.node = loneSite("far", auth.NewKey())
 	w.restart()

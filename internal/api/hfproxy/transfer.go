@@ -13,18 +13,17 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api"
+	"github.com/kettle-swarm/kettle/internal/chunk"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/files"
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
 const (
 	// linger keeps a fetch going while its client follows a redirect or resumes.
 	linger = 2 * time.Second
-	// maxRepairs bounds how many times one response waits for its file to be repaired.
-	maxRepairs = 3
 	// stallTimeout frees the file of a client that has stopped reading.
 	stallTimeout = 10 * time.Minute
 )
@@ -35,7 +34,7 @@ var errBetterWhole = errors.New("the file is better fetched whole")
 type loanName struct {
 	source.Location
 	token   string
-	doubted bool // as in transfer
+	sources files.Sources
 }
 
 // transfer is an exchange that sends a file.
@@ -48,12 +47,10 @@ type transfer struct {
 	sent    int64
 	// digest is the SHA-256 of the whole file, or zero while that is unknown.
 	digest manifest.Hash
-	// early has the piece hashes by which bytes were sent before the file was sealed.
-	early []manifest.Hash
+	// root is that of the piece hashes by which bytes have been sent.
+	root manifest.Hash
 	// passed covers what holders have sent of a whole file, in all attempts.
 	passed prefixSum
-	// doubted is set once the stored copy has failed a check.
-	doubted bool
 	// names are those that have lately led to the commit, if that is what the request asks for.
 	commit question
 	names  names
@@ -81,24 +78,18 @@ func (t *transfer) run() error {
 		t.set("Content-Range", fmt.Sprintf("bytes */%d", t.span.size))
 		return refusal{status: http.StatusRequestedRangeNotSatisfiable, message: "the range starts after the end of the file"}
 	}
-	for range maxRepairs + 2 { // The first failure only has the file opened.
-		err := t.attempt(time.After(t.timing.hop))
-		if errors.Is(err, errSlow) && !t.begun {
-			t.askAgain()
-			return nil
-		}
-		if !errors.Is(err, storage.ErrChanged) {
-			return err
-		}
-		t.doubted = true
+	err := t.respond(time.After(t.timing.hop))
+	if errors.Is(err, errSlow) && !t.begun {
+		t.askAgain()
+		return nil
 	}
-	return errcode.New(errcode.Disk, "the node's copy of %s keeps going bad; check its disk, and what else writes to it", t.entry.Path)
+	return err
 }
 
-// attempt sends the rest of the response. A part of a file that this node lacks comes straight from its holders, and so
+// respond sends the response. A part of a file that this node lacks comes straight from its holders, and so
 // does any file for which there is no room.
-func (t *transfer) attempt(deadline <-chan time.Time) error {
-	if !t.doubted && !t.node.Has(t.entry.Key) && !ranges.NearlyAll(t.span.end-t.span.start, t.span.size) {
+func (t *transfer) respond(deadline <-chan time.Time) error {
+	if !t.node.Has(t.entry.Key) && !ranges.NearlyAll(t.span.end-t.span.start, t.span.size) {
 		if err := t.fromHolders(deadline, false); !errors.Is(err, ranges.ErrNoHolder) && !errors.Is(err, errBetterWhole) {
 			return err
 		}
@@ -123,14 +114,14 @@ func (t *transfer) owesDigest() bool { return t.digest.IsZero() && t.r.Header.Ge
 // fromHolders sends the rest of the response from other machines. Unless it must, it leaves a range to fromStore if the
 // whole file is worth fetching.
 func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
-	loan, leave := t.borrowRemote()
+	loan, leave := t.borrow(files.FromHolders)
 	defer leave(linger)
 	if err := t.await(loan.ready, nil, deadline); err != nil {
 		return err
 	} else if loan.err != nil {
 		return loan.err
 	}
-	file, start := loan.value, t.span.start+t.sent
+	file, start := loan.value.Holders(), t.span.start+t.sent
 	if t.digest = cmp.Or(t.digest, file.Digest()); t.owesDigest() {
 		return ranges.ErrNoHolder
 	}
@@ -143,14 +134,18 @@ func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
 		defer func() { file.Forgo(t.span.end - t.span.start - t.sent) }()
 	}
 	t.saveNames()
-	return t.passOn(file)
+	return t.passOn(loan.value)
 }
 
-func (t *transfer) borrowRemote() (_ *share[*ranges.File], leave func(linger time.Duration)) {
-	n, target, listing, entry, token := t.node, t.target, t.listing, t.entry, t.token()
-	return t.remotes.joinAs(api.Caller(t.r.Context()), loanName{listing.Locate(entry), token, false},
-		func(ctx context.Context, offer func(*ranges.File)) error {
-			return n.LendRemote(ctx, target, listing, entry, token, offer)
+// borrow returns a handle to the file, which the requests of one token share.
+func (t *transfer) borrow(sources files.Sources) (_ *share[*files.File], leave func(linger time.Duration)) {
+	n, entry, request := t.node, t.entry, files.Request{Target: t.target, Listing: t.listing, Token: t.token(), Sources: sources}
+	return t.loans.joinAs(api.Caller(t.r.Context()), loanName{t.listing.Locate(entry), request.Token, sources},
+		func(ctx context.Context, offer func(*files.File)) error {
+			return n.Lend(ctx, request, entry, func(allowed context.Context, file *files.File) {
+				offer(file)
+				<-allowed.Done()
+			})
 		})
 }
 
@@ -171,17 +166,16 @@ func (t *transfer) awaitPart(ready <-chan struct{}) error {
 	}
 }
 
-// fromStore fetches the whole file, and sends the rest of the response. It fails with storage.ErrChanged if the file has gone
-// bad on disk, and fetching it again will repair it.
+// fromStore fetches the whole file, and sends the rest of the response.
 func (t *transfer) fromStore(deadline <-chan time.Time) error {
-	loan, leave := t.loans.joinAs(api.Caller(t.r.Context()), loanName{t.listing.Locate(t.entry), t.token(), t.doubted}, t.borrow())
+	loan, leave := t.borrow(files.FromStore)
 	if err := t.awaitFile(loan, deadline); err != nil {
 		leave(linger)
 		return err
 	}
 	// The loan is settled before the last byte goes, since the client may then at once need room for its next file.
 	body := &allButLast{to: t, left: t.span.end - t.span.start - t.sent}
-	err := t.sendLoan(loan, body)
+	err := t.sendLoan(loan, body, deadline)
 	if t.span.end-t.span.start == t.span.size {
 		leave(0)
 	} else { // Otherwise readers of two files could evict each other's between any two ranges.
@@ -210,41 +204,27 @@ func (w *allButLast) Write(p []byte) (int, error) {
 	return n + 1, err
 }
 
-func (t *transfer) sendLoan(loan *share[storage.Excerpt], body io.Writer) error {
+func (t *transfer) sendLoan(loan *share[*files.File], body io.Writer, deadline <-chan time.Time) error {
 	if loan.err != nil {
 		return loan.err
-	} else if t.contradicts(loan.value.Layer) {
-		return t.errFalseHolder()
+	}
+	file, ctx := loan.value, t.r.Context()
+	if err := t.keepTo(file); err != nil {
+		return err
 	}
 	t.saveNames()
-	t.digest = t.node.Digest(t.entry.Key)
-	err := t.send(body, loan.value)
-	if bad, ok := errors.AsType[*storage.BadPieceError](err); ok {
-		t.node.Doubt(t.entry.Key, bad.Piece)
+	t.digest = file.Digest()
+	// A repair takes a while. Until the response has begun, the client can be kept waiting for that.
+	first := min(t.span.start+t.sent+chunk.MaxLength, t.span.end)
+	n, err := file.CopyWaiting(ctx, body, t.span.start+t.sent, first, func(ready <-chan struct{}) error { return t.await(ready, nil, deadline) })
+	if t.sent += n; err == nil {
+		n, err = copyAhead(body, first, t.span.end, func(w io.Writer, start, end int64) (int64, error) { return file.Copy(ctx, w, start, end) })
+		t.sent += n
+	}
+	if errcode.Is(err, errcode.Corrupt) || errcode.Is(err, errcode.Disk) { // The handle would fail later requests too.
 		loan.retire()
-		return storage.ErrChanged
 	}
 	return err
-}
-
-// send sends the rest of the response from a file.
-func (t *transfer) send(body io.Writer, file storage.Excerpt) error {
-	n, err := copyAhead(body, file, t.span.start+t.sent, t.span.end)
-	t.sent += n
-	return err
-}
-
-func (t *transfer) borrow() work[storage.Excerpt] {
-	lend, target, listing, entry, token := t.node.LendUnread, t.target, t.listing, t.entry, t.token()
-	if t.doubted {
-		lend = t.node.Lend
-	}
-	return func(ctx context.Context, offer func(storage.Excerpt)) error {
-		return lend(ctx, target, listing, entry, token, func(file storage.Excerpt) {
-			offer(file)
-			<-ctx.Done()
-		})
-	}
 }
 
 // askAgain redirects the client to the same file, which restarts its timeout. The address carries a count, for clients

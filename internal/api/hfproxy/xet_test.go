@@ -13,7 +13,7 @@ import (
 )
 
 func TestKettleKnowsAXetFileByTheSameKeyThroughTheEndpoint(t *testing.T) {
-	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = files[2:3] })
+	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = modelFiles[2:3] })
 	hash := strings.Repeat("ab", 32)
 	w.routes.HandleFunc("/api/models/org/model/tree/", func(out http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(out, `[{"type": "file", "path": %q, "size": %d, "oid": "%040d", "xetHash": %q}]`, shard, shardSize, 1, hash)
@@ -38,7 +38,7 @@ func TestKettleKnowsAXetFileByTheSameKeyThroughTheEndpoint(t *testing.T) {
 
 // huggingface_hub 2 copies a file by its hash only if paths-info gives one. Given a Xet hash, its file system would download from the hub.
 func TestAXetFileLooksLargeToAClientThatCopiesIt(t *testing.T) {
-	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = files[2:3] })
+	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = modelFiles[2:3] })
 	w.routes.HandleFunc("/api/models/org/model/tree/", func(out http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(out, `[{"type": "file", "path": %q, "size": %d, "oid": "%040d", "xetHash": "%064d"}]`, shard, shardSize, 1, 2)
 	})

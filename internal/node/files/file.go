@@ -32,6 +32,9 @@ type File struct {
 	search *search
 	// root is that of the first loan. Every later one must have the same, or a reader could get a mixture.
 	root manifest.Hash
+	// digest is the file's SHA-256, and holders is set if the latest loan was theirs.
+	digest  manifest.Hash
+	holders *ranges.File
 	// repairs counts the loans whose stored copy was bad, and damaged is set until the last of those copies has been verified.
 	repairs int
 	damaged bool
@@ -53,7 +56,7 @@ func (r *Release) File(e source.Entry) *File {
 // Close lets the file be evicted, and ends its fetches.
 func (f *File) Close() {
 	f.cancel()
-	f.release.plan.Forget(f.entry.Key)
+	f.release.forget(f.entry.Key)
 }
 
 // Root returns the root of the piece hashes that reads are checked against, once the file has a source.
@@ -63,15 +66,29 @@ func (f *File) Root() manifest.Hash {
 	return f.root
 }
 
+// Digest returns the file's SHA-256, as its source has recorded that.
+func (f *File) Digest() manifest.Hash {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.digest
+}
+
+// Holders returns the machines that the file is read from, or nil if it is read from the store.
+func (f *File) Holders() *ranges.File {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.holders
+}
+
 // Expect says that the bytes from start up to end will be read, after all those that the release expects already. They are then
 // fetched ahead of the reader. It is a hint, and does nothing until the file has a source.
 func (f *File) Expect(start, end int64) {
 	f.mu.Lock()
 	l := f.loan
 	f.mu.Unlock()
-	if l != nil && l.remote != nil {
+	if l != nil && l.pieces != nil {
 		for piece, span := range spans(f.entry.Key.Layout(), start, end) {
-			f.release.plan.Expect(l.remote, piece, span.end-span.start)
+			f.release.plan.Expect(l.pieces, piece, span.end-span.start)
 		}
 	}
 }
@@ -89,13 +106,33 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) 
 // Copy writes the bytes from start up to end, which must lie in the file, and returns how many it wrote. No byte is written before it
 // has been checked, or after the caller has lost access. W must not keep or change what it is given.
 func (f *File) Copy(ctx context.Context, w io.Writer, start, end int64) (int64, error) {
+	return f.CopyWaiting(ctx, w, start, end, until(ctx))
+}
+
+// Wait returns nil once a channel is closed, or an error that ends the read.
+type Wait func(ready <-chan struct{}) error
+
+func until(ctx context.Context) Wait {
+	return func(ready <-chan struct{}) error {
+		select {
+		case <-ready:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// CopyWaiting is Copy for a caller that has something to do while it waits for a source or for blocks, such as to keep its client alive.
+// It returns the errors of w and of wait as they are.
+func (f *File) CopyWaiting(ctx context.Context, w io.Writer, start, end int64, wait Wait) (int64, error) {
 	at := start
 	for at < end {
-		l, err := f.borrow(ctx)
+		l, err := f.borrow(wait)
 		if err != nil {
-			return at - start, f.explain(err)
+			return at - start, err
 		}
-		n, err := l.copy(ctx, f.release.plan, w, at, end)
+		n, err := l.copy(ctx, f.release.plan, w, at, end, wait)
 		l.users.Done()
 		if at += n; err != nil && !f.replace(l, err) {
 			return at - start, f.explain(err)
@@ -108,9 +145,9 @@ func (f *File) Copy(ctx context.Context, w io.Writer, start, end int64) (int64, 
 // the reads themselves, or when the file was sealed here. For the rest, it hashes the file in order, in step with the caller.
 func (f *File) CheckDigest(ctx context.Context) error {
 	for {
-		l, err := f.borrow(ctx)
+		l, err := f.borrow(until(ctx))
 		if err != nil {
-			return f.explain(err)
+			return err
 		}
 		err = l.checkDigest(ctx)
 		if l.users.Done(); err == nil || !f.replace(l, err) {
@@ -119,16 +156,16 @@ func (f *File) CheckDigest(ctx context.Context) error {
 	}
 }
 
-// explain names the file in an error, unless that comes from the end of the release.
+// explain names the file in an error that is about its content or its disk.
 func (f *File) explain(err error) error {
-	if err == nil {
-		return nil
+	if errcode.Is(err, errcode.Corrupt) || errcode.Is(err, errcode.Disk) {
+		return fmt.Errorf("%s: %w", f.entry.Path, err)
 	}
-	return cmp.Or(context.Cause(f.release.ctx), fmt.Errorf("%s: %w", f.entry.Path, err))
+	return err
 }
 
 // borrow returns the file's source, once there is one. The caller must call Done on its users.
-func (f *File) borrow(ctx context.Context) (*loan, error) {
+func (f *File) borrow(wait Wait) (*loan, error) {
 	for f.ctx.Err() == nil {
 		f.mu.Lock()
 		if l := f.loan; l != nil {
@@ -139,18 +176,15 @@ func (f *File) borrow(ctx context.Context) (*loan, error) {
 		s, isNew := f.beginSearch()
 		f.mu.Unlock()
 		if isNew {
-			f.release.workers.Go(func() { f.release.find([]*File{f}, func(*File) {}) })
+			f.release.startSearch(f)
 		}
-		select {
-		case <-s.done:
-			if s.err != nil {
-				return nil, s.err
-			}
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if err := wait(s.done); err != nil {
+			return nil, err
+		} else if s.err != nil {
+			return nil, s.err
 		}
 	}
-	return nil, f.ctx.Err()
+	return nil, context.Cause(f.ctx)
 }
 
 // beginSearch returns the search that is under way, or a new one that the caller must carry out. The caller holds the lock.
@@ -166,20 +200,21 @@ func (f *File) endSearch(l *loan, err error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err == nil && !f.root.IsZero() && f.root != l.root {
-		err = ranges.ErrFalseHolder
+		err = f.explain(ranges.ErrFalseHolder)
 	}
-	if f.search.err = err; err == nil {
-		f.loan, f.root = l, l.root
+	if f.search.err = cmp.Or(context.Cause(f.ctx), err); f.search.err == nil {
+		f.loan, f.root, f.digest, f.holders = l, l.root, l.digest, l.holders
 	}
 	close(f.search.done)
-	f.search = nil
+	err, f.search = f.search.err, nil
 	return err
 }
 
 // replace ends a loan if its read has failed for a reason that another source could cure, and reports whether it has.
 func (f *File) replace(l *loan, err error) bool {
 	_, bad := errors.AsType[*storage.BadPieceError](err)
-	if !bad && !errors.Is(err, storage.ErrChanged) && !errors.Is(err, ranges.ErrNoHolder) {
+	away := errors.Is(err, ranges.ErrNoHolder) && f.release.request.Sources == Anywhere
+	if !bad && !away && !errors.Is(err, storage.ErrChanged) {
 		return false
 	}
 	f.mu.Lock()
@@ -187,7 +222,7 @@ func (f *File) replace(l *loan, err error) bool {
 	if f.loan == l {
 		f.loan = nil
 		close(l.ended)
-		if l.remote == nil {
+		if l.holders == nil {
 			f.repairs, f.damaged = f.repairs+1, true
 		}
 	}

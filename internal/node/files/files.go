@@ -6,7 +6,7 @@
 //  2. the machines that have sealed the file, through the memory window, with nothing written to the disk;
 //  3. an ordinary fetch into the store, if no machine has sealed the file yet.
 //
-// It changes the source when one fails. A read is answered in full with verified bytes, or waits, or fails. It is never short.
+// It changes the source when one fails. The endpoint limits a handle to one kind of source; see [Sources]. A read is answered in full with verified bytes, or waits, or fails. It is never short.
 package files
 
 import (
@@ -14,12 +14,14 @@ import (
 	"context"
 	"hash/fnv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
+	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
 	"github.com/kettle-swarm/kettle/internal/node/window"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -45,7 +47,20 @@ type Service struct {
 	Listings *listings.Service
 	Ranges   *ranges.Service
 	Window   *window.Window
+	Meter    *meter.Meter
 }
+
+// Sources says where a release's files may be read from.
+type Sources int
+
+const (
+	// Anywhere is for a stream. Its reads wait through any fault that may pass, and each checks the caller's access afresh.
+	Anywhere Sources = iota
+	// The other two are for the endpoint, which has each of its requests checked, and decides for each whether to keep a copy. FromStore
+	// fetches a file that is not stored. FromHolders reads just the blocks that are asked for, and fails with [ranges.ErrNoHolder].
+	FromStore
+	FromHolders
+)
 
 // Request names a release, and who wants to read it.
 type Request struct {
@@ -53,9 +68,10 @@ type Request struct {
 	// Listing is what Resolve has given the token.
 	Listing source.Listing
 	Token   string
+	Sources Sources
 	// User tells the machine's users apart. The ranks of one job keep in step, and only those of one user count as such.
 	User any
-	// Waiting is told why a read waits. Calls may overlap.
+	// Waiting, if set, is told why a read waits. Calls may overlap.
 	Waiting func(reason string)
 }
 
@@ -67,17 +83,21 @@ type Release struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+	// closing is held to end ctx, and by a read that starts a worker.
+	closing sync.Mutex
 
 	permit     *listings.Permit
 	permitTurn *semaphore.Weighted // A permit serves one goroutine at a time.
 
 	// listedID is the identifier of the listing's roots, or zero. It is set only if the target is an identifier.
 	listedID manifest.Hash
-	crowd    uint64
-	plan     *window.Plan
+	// The rest is only for a stream.
+	crowd uint64
+	plan  *window.Plan
 	// seat is taken when the first file is read from other machines.
-	seat     *ranges.Seat
-	takeSeat sync.Once
+	seat      *ranges.Seat
+	takeSeat  sync.Once
+	hadHolder atomic.Bool
 	// saveListing has the node remember the listing, for an outage of the origin.
 	saveListing sync.Once
 }
@@ -90,7 +110,10 @@ type companions struct {
 
 // Open returns once the caller's access is current. The release lasts until ctx ends, and the caller must close it.
 func (s *Service) Open(ctx context.Context, request Request) (*Release, error) {
-	r := &Release{Service: s, request: request, permitTurn: semaphore.NewWeighted(1), crowd: crowdOf(request.Listing)}
+	if request.Waiting == nil {
+		request.Waiting = func(string) {}
+	}
+	r := &Release{Service: s, request: request, permitTurn: semaphore.NewWeighted(1)}
 	r.permit = s.Listings.NewPermit(request.Target, request.Listing, request.Token)
 	allowed, err := r.permit.Begin(ctx, request.Waiting)
 	if err != nil {
@@ -100,8 +123,30 @@ func (s *Service) Open(ctx context.Context, request Request) (*Release, error) {
 		r.listedID, _ = request.Listing.ReleaseID() // Each file is then refused, unless it has the identifier by itself.
 	}
 	r.ctx, r.cancel = context.WithCancel(allowed)
-	r.plan = s.Window.NewPlan(companions{request.User, r.crowd})
+	if request.Sources == Anywhere {
+		r.crowd = crowdOf(request.Listing)
+		r.plan = s.Window.NewPlan(companions{request.User, r.crowd})
+	}
 	return r, nil
+}
+
+// Lend opens a release for one file, and calls use once that has a source. Its context ends if the caller loses access.
+func (s *Service) Lend(ctx context.Context, request Request, e source.Entry, use func(context.Context, *File)) error {
+	r, err := s.Open(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	f := r.File(e)
+	l, err := f.borrow(until(r.ctx))
+	if err != nil {
+		return err
+	}
+	l.users.Done()
+	if use(r.ctx, f); request.Sources == FromStore {
+		s.Ranges.Forget(e.Key)
+	}
+	return nil
 }
 
 // crowdOf returns a number that is the same on every machine that lists the same files.
@@ -116,14 +161,25 @@ func crowdOf(l source.Listing) uint64 {
 // Context ends when the release does. If the caller has lost access, the refusal is its cause.
 func (r *Release) Context() context.Context { return r.ctx }
 
-// Close ends the release and all its files. No read may be under way.
+// Close ends the release and all its files. A stream must have no read under way.
 func (r *Release) Close() {
+	r.closing.Lock()
 	r.cancel()
+	r.closing.Unlock()
 	r.workers.Wait()
-	r.plan.Close()
+	if r.plan != nil {
+		r.plan.Close()
+	}
 	r.permit.Close()
 	if r.seat != nil {
 		r.seat.Leave()
+	}
+}
+
+// forget ends the fetches ahead of a file's reader.
+func (r *Release) forget(key source.Key) {
+	if r.plan != nil {
+		r.plan.Forget(key)
 	}
 }
 
@@ -139,6 +195,9 @@ func (r *Release) withPermit(ctx context.Context, check func(*listings.Permit) e
 
 // confirm returns nil if the caller may be given bytes now.
 func (r *Release) confirm(ctx context.Context) error {
+	if r.request.Sources != Anywhere {
+		return context.Cause(r.ctx)
+	}
 	return r.withPermit(ctx, func(p *listings.Permit) error { return p.Confirm(ctx, r.request.Waiting) })
 }
 

@@ -20,10 +20,12 @@ const maxBlockRead = 128 << 10
 
 // loan is one source of a file: this machine's store, or other machines.
 type loan struct {
-	file *File
-	root manifest.Hash
-	// remote is nil for the store. Proven is set if the file's piece hashes follow from an identifier, and so need no digest.
-	remote *ranges.Pieces
+	file         *File
+	root, digest manifest.Hash
+	// holders is nil for the store, and pieces unless the holders are read through the window.
+	holders *ranges.File
+	pieces  *ranges.Pieces
+	// proven is set if the file's piece hashes follow from an identifier, and so need no digest.
 	proven bool
 	// The stored file is opened by the first read, since a release may have more files than a caller may have descriptors.
 	opening sync.Once
@@ -35,8 +37,8 @@ type loan struct {
 	users sync.WaitGroup
 }
 
-func newLoan(f *File, root manifest.Hash) *loan {
-	return &loan{file: f, root: root, ended: make(chan struct{})}
+func newLoan(f *File, root, digest manifest.Hash) *loan {
+	return &loan{file: f, root: root, digest: digest, ended: make(chan struct{})}
 }
 
 // await returns once the loan has ended or its file is closed, and the last read has returned.
@@ -70,9 +72,12 @@ func spans(layout manifest.Layout, start, end int64) iter.Seq2[int, span] {
 }
 
 // copy is [File.Copy] for one source.
-func (l *loan) copy(ctx context.Context, plan *window.Plan, w io.Writer, start, end int64) (sent int64, _ error) {
+func (l *loan) copy(ctx context.Context, plan *window.Plan, w io.Writer, start, end int64, wait Wait) (sent int64, _ error) {
+	if l.holders != nil && l.pieces == nil {
+		return l.copyBlocks(ctx, w, span{start, end}, wait)
+	}
 	for piece, s := range spans(l.file.entry.Key.Layout(), start, end) {
-		n, err := l.copySpan(ctx, plan, w, piece, s)
+		n, err := l.copySpan(ctx, plan, w, piece, s, wait)
 		if sent += n; err != nil {
 			return sent, err
 		}
@@ -80,9 +85,18 @@ func (l *loan) copy(ctx context.Context, plan *window.Plan, w io.Writer, start, 
 	return sent, nil
 }
 
-func (l *loan) copySpan(ctx context.Context, plan *window.Plan, w io.Writer, index int, s span) (int64, error) {
+func (l *loan) copyBlocks(ctx context.Context, w io.Writer, s span, wait Wait) (int64, error) {
+	return l.holders.Copy(w, s.start, s.end, func(ready <-chan struct{}) error {
+		if err := wait(ready); err != nil {
+			return err
+		}
+		return l.file.release.confirm(ctx)
+	})
+}
+
+func (l *loan) copySpan(ctx context.Context, plan *window.Plan, w io.Writer, index int, s span, wait Wait) (int64, error) {
 	r, layout := l.file.release, l.file.entry.Key.Layout()
-	if l.remote == nil {
+	if l.holders == nil {
 		l.opening.Do(l.openStored)
 		if l.problem != nil {
 			return 0, l.problem
@@ -92,18 +106,11 @@ func (l *loan) copySpan(ctx context.Context, plan *window.Plan, w io.Writer, ind
 		return l.excerpt.Copy(w, s.start, s.end)
 	}
 	// A read that reaches the end of a piece takes all of the piece. So whoever reads a whole file has checked every link to its digest.
-	first, name := layout.Offset(index), l.remote.Name(index)
+	first, name := layout.Offset(index), l.pieces.Name(index)
 	if s.end-s.start <= maxBlockRead && s.end < first+layout.Length(index) && !plan.Expects(name) && !r.Window.Has(name) {
-		return l.remote.File.Copy(w, s.start, s.end, func(ready <-chan struct{}) error {
-			select {
-			case <-ready:
-				return r.confirm(ctx)
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		})
+		return l.copyBlocks(ctx, w, s, wait)
 	}
-	piece, err := plan.Read(ctx, l.remote, index, s.end-s.start)
+	piece, err := plan.Read(ctx, l.pieces, index, s.end-s.start)
 	if err != nil {
 		return 0, err
 	}
@@ -124,16 +131,16 @@ func (l *loan) openStored() {
 // checkDigest is [File.CheckDigest] for one source.
 func (l *loan) checkDigest(ctx context.Context) error {
 	r, key := l.file.release, l.file.entry.Key
-	if l.remote == nil || l.proven || key.Kind == source.SHA256 {
+	if l.pieces == nil || l.proven || key.Kind == source.SHA256 {
 		return nil
 	}
 	plan := r.Window.NewPlan(companions{r.request.User, r.crowd})
 	defer plan.Close()
 	for piece, s := range spans(key.Layout(), 0, key.Size) {
-		plan.Expect(l.remote, piece, s.end-s.start)
+		plan.Expect(l.pieces, piece, s.end-s.start)
 	}
 	sum := key.Hash()
-	if _, err := l.copy(ctx, plan, sum, 0, key.Size); err != nil {
+	if _, err := l.copy(ctx, plan, sum, 0, key.Size, until(ctx)); err != nil {
 		return err
 	} else if !bytes.HasPrefix(key.Digest[:], sum.Sum(nil)) {
 		return ranges.ErrFalseHolder

@@ -15,6 +15,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -25,9 +26,11 @@ const (
 	// maxLooks is for how many files the holders are asked at once.
 	maxLooks = 32
 	// With no room for a file, a reader asks for its holders after each holderPause. It gives up once no machine has had the file, or been
-	// fetching it, for holderPatience. That covers machines with room that start a moment later.
+	// fetching it, for holderPatience. That covers machines with room that start a moment later. Once the release has had a holder,
+	// it waits for returnPatience, since a new coordinator knows nothing of a holder that is restarting.
 	holderPause    = 100 * time.Millisecond
 	holderPatience = 5 * time.Second
+	returnPatience = time.Minute
 )
 
 // Prepare finds sources for some new handles in the background, and calls ready for each, unless it has been closed. The files that some
@@ -43,10 +46,21 @@ func (r *Release) Prepare(files []*File, ready func(*File, error)) {
 	r.workers.Go(func() {
 		r.find(files, func(f *File) {
 			if f.ctx.Err() == nil {
-				ready(f, f.explain(searches[f].err))
+				ready(f, searches[f].err)
 			}
 		})
 	})
+}
+
+// startSearch carries out the search that a read has begun, in the background.
+func (r *Release) startSearch(f *File) {
+	r.closing.Lock()
+	defer r.closing.Unlock()
+	if err := r.ctx.Err(); err != nil {
+		_ = f.endSearch(nil, err)
+		return
+	}
+	r.workers.Go(func() { r.find([]*File{f}, func(*File) {}) })
 }
 
 // find carries out the searches of some files, and calls ended after each.
@@ -67,7 +81,7 @@ func (r *Release) find(files []*File, ended func(*File)) {
 	})
 	var unsealed []*File
 	for i, f := range files {
-		if errors.Is(<-looks[i], ranges.ErrNoHolder) {
+		if errors.Is(<-looks[i], ranges.ErrNoHolder) && r.request.Sources != FromHolders {
 			unsealed = append(unsealed, f)
 		} else {
 			ended(f)
@@ -78,7 +92,7 @@ func (r *Release) find(files []*File, ended func(*File)) {
 	}
 	left, err := r.fetch(unsealed, ended)
 	for _, f := range left {
-		if errcode.Is(err, errcode.NoSpace) {
+		if errcode.Is(err, errcode.NoSpace) && r.request.Sources == Anywhere {
 			r.awaitHolder(f, err)
 		} else {
 			_ = f.endSearch(nil, err)
@@ -87,18 +101,20 @@ func (r *Release) find(files []*File, ended func(*File)) {
 	}
 }
 
-// look ends a file's search, unless it returns an ErrNoHolder. The file then needs a fetch.
+// look ends a file's search, unless it returns an ErrNoHolder and the file may be fetched.
 func (r *Release) look(f *File) error {
-	err := f.repair()
-	if err == nil {
-		if record, _ := r.Store.Record(f.entry.Key); record.Sealed || f.entry.Key.Size == 0 {
-			err = r.lendStored(f, record)
-		} else {
-			err = r.lendRemote(f)
-		}
+	err, sources := f.repair(), r.request.Sources
+	record, _ := r.Store.Record(f.entry.Key)
+	switch stored := record.Sealed || f.entry.Key.Size == 0; {
+	case err != nil:
+	case sources == FromStore, sources == Anywhere && stored:
+		err = r.lendStored(f, record)
+	default:
+		err = r.lendRemote(f)
 	}
-	if err != nil && !errors.Is(err, ranges.ErrNoHolder) && !errors.Is(err, errLent) {
-		_ = f.endSearch(nil, err)
+	mayFetch := errors.Is(err, ranges.ErrNoHolder) && sources != FromHolders
+	if err != nil && !mayFetch && !errors.Is(err, errLent) {
+		_ = f.endSearch(nil, f.explain(err))
 	}
 	return err
 }
@@ -112,8 +128,8 @@ func (r *Release) lend(l *loan, end func()) error {
 		end()
 		return errLent
 	}
-	if l.remote == nil {
-		r.plan.Forget(l.file.entry.Key)
+	if l.holders == nil {
+		r.forget(l.file.entry.Key)
 	}
 	r.workers.Go(func() {
 		defer end()
@@ -127,7 +143,7 @@ func (r *Release) lend(l *loan, end func()) error {
 func (r *Release) lendStored(f *File, record storage.Record) error {
 	e, listing := f.entry, r.request.Listing
 	listed := e.Root == record.Root || e.Root.IsZero()
-	if !record.Proven || !listed || e.Key.ByAddress() || !r.Listings.Owns(listing.Owner(), e.Key) {
+	if !record.Sealed || !record.Proven || !listed || e.Key.ByAddress() || !r.Listings.Owns(listing.Owner(), e.Key) {
 		return ranges.ErrNoHolder
 	}
 	if err := r.checkIdentifier(e, record.SHA256, record.Root); err != nil {
@@ -138,8 +154,9 @@ func (r *Release) lendStored(f *File, record storage.Record) error {
 		return nil, nil, ranges.ErrNoHolder // It has just turned private, and only an open file knows where its pieces came from.
 	}}
 	err := r.withPermit(f.ctx, func(p *listings.Permit) error {
+		ended := r.Meter.Begin(meter.Pull)
 		err := p.Check(f.ctx, file, r.request.Waiting)
-		if err == nil {
+		if ended(meter.ResultOf(err)); err == nil {
 			p.SaveFiles(f.ctx, map[string]listings.Delivered{e.Path: {Root: record.Root, ID: record.ID}})
 		}
 		return err
@@ -149,7 +166,7 @@ func (r *Release) lendStored(f *File, record storage.Record) error {
 		return err
 	}
 	_ = r.Store.Touch(f.ctx, e.Key) // At worst it is evicted early.
-	return r.lend(newLoan(f, record.Root), release)
+	return r.lend(newLoan(f, record.Root, record.SHA256), release)
 }
 
 // lendRemote lends a file that stays on the machines that have sealed it.
@@ -158,18 +175,24 @@ func (r *Release) lendRemote(f *File) error {
 	if e.Key.ByAddress() { // Without a digest, the site must first compare its copies.
 		return ranges.ErrNoHolder
 	}
-	r.takeSeat.Do(func() { r.seat = r.Ranges.TakeSeat(r.crowd) })
+	streams := r.request.Sources == Anywhere
+	if streams {
+		r.takeSeat.Do(func() { r.seat = r.Ranges.TakeSeat(r.crowd) })
+	}
 	file, err := r.Ranges.Open(f.ctx, listing, e)
 	if err != nil {
 		return err
 	}
-	l := newLoan(f, manifest.Root(e.Key.Layout(), file.Layer()))
+	l := newLoan(f, manifest.Root(e.Key.Layout(), file.Layer()), file.Digest())
+	l.holders = file
 	if err := r.checkIdentifier(e, file.Digest(), l.root); err != nil {
 		return err
 	}
 	l.proven = !r.request.Target.ID.IsZero() || !e.Root.IsZero() && !listing.Locate(e).HasOrigin()
-	if l.remote, err = file.Pieces(f.ctx, r.seat, l.proven); err != nil {
-		return err
+	if streams {
+		if l.pieces, err = file.Pieces(f.ctx, r.seat, l.proven); err != nil {
+			return err
+		}
 	}
 	err = r.withPermit(f.ctx, func(p *listings.Permit) error {
 		err := p.Confirm(f.ctx, r.request.Waiting)
@@ -181,6 +204,7 @@ func (r *Release) lendRemote(f *File) error {
 	if err != nil {
 		return err
 	}
+	r.hadHolder.Store(true)
 	return r.lend(l, func() {})
 }
 
@@ -209,7 +233,7 @@ func (r *Release) fetch(files []*File, ended func(*File)) (left []*File, _ error
 		delete(unsealed, e.Path)
 		mu.Unlock()
 		returned := make(chan struct{})
-		_ = r.lend(newLoan(f, record.Root), func() { close(returned) })
+		_ = r.lend(newLoan(f, record.Root, record.SHA256), func() { close(returned) })
 		ended(f)
 		<-returned
 		return nil
@@ -219,6 +243,10 @@ func (r *Release) fetch(files []*File, ended func(*File)) (left []*File, _ error
 
 // awaitHolder ends the search of a file for which this machine has no room, once another machine has sealed the file.
 func (r *Release) awaitHolder(f *File, noRoom error) {
+	patience := holderPatience
+	if r.hadHolder.Load() {
+		patience = returnPatience
+	}
 	for hoped := time.Now(); ; {
 		err := r.look(f)
 		switch {
@@ -227,8 +255,8 @@ func (r *Release) awaitHolder(f *File, noRoom error) {
 		case errors.Is(err, ranges.ErrHolderAway), errors.Is(err, ranges.ErrComing):
 			hoped = time.Now()
 			r.request.Waiting(fmt.Sprintf("%s: this machine has no room for it, and %v", f.entry.Path, err))
-		case time.Since(hoped) > holderPatience || f.entry.Key.ByAddress():
-			_ = f.endSearch(nil, fmt.Errorf("%w; nor can it be streamed from another machine, so pull it on one that has room", noRoom))
+		case time.Since(hoped) > patience || f.entry.Key.ByAddress():
+			_ = f.endSearch(nil, fmt.Errorf("%w; nor can %s be streamed from another machine, so pull it on one that has room", noRoom, f.entry.Path))
 			return
 		}
 		_ = loop.Sleep(f.ctx, holderPause) // The next look fails too.
