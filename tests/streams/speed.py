@@ -168,6 +168,7 @@ def main() -> None:
     parser.add_argument("--shard", type=float, default=0.4, help="least GB of a shard")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--threads", type=int, default=4, help="for torch's copies")
+    parser.add_argument("--device", default="cpu", help="for the parameters")
     parser.add_argument("--disk", default="/var/tmp", help="for the reader's store")
     parser.add_argument("--s3-server", help="versitygw, for runai")
     parser.add_argument("--flag", action="append", default=[], help="for the reader")
@@ -181,7 +182,7 @@ def main() -> None:
         (model := shared / "bucket").mkdir()
         (disk / "bucket").symlink_to(model)
         truth = make_model(model, options.layers, int(options.shard * 1e9))
-        into = {name: torch.empty_like(tensor) for name, tensor in truth.items()}
+        into = {n: torch.empty_like(t, device=options.device) for n, t in truth.items()}
         size = sum(tensor.nbytes for tensor in truth.values())
         (key := shared / "key").write_bytes(
             subprocess.check_output(["kettle", "keygen"])
@@ -205,7 +206,12 @@ def main() -> None:
                 took, after = time.perf_counter() - began, cpu_seconds(daemons)
             shutil.rmtree(disk / "reader")
             for name, tensor in truth.items():
-                if not into[name].view(torch.int64).equal(tensor.view(torch.int64)):
+                if (
+                    not into[name]
+                    .cpu()
+                    .view(torch.int64)
+                    .equal(tensor.view(torch.int64))
+                ):
                     sys.exit(f"{way}: {name} is wrong")
             used = [(b - a) / (size / 2**30) for a, b in zip(before, after)]
             print(

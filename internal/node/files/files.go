@@ -56,9 +56,10 @@ type Sources int
 const (
 	// Anywhere is for a stream. Its reads wait through any fault that may pass, and each checks the caller's access afresh.
 	Anywhere Sources = iota
-	// The other two are for the endpoint, which has each of its requests checked, and decides for each whether to keep a copy. FromStore
-	// fetches a file that is not stored. FromHolders reads just the blocks that are asked for, and fails with [ranges.ErrNoHolder].
+	// FromStore fetches a file that is not stored. It is for the endpoint, which has each of its requests checked, and decides for
+	// each whether to keep a copy.
 	FromStore
+	// FromHolders is for the endpoint too. It reads just the blocks that are asked for, and fails with [ranges.ErrNoHolder].
 	FromHolders
 )
 
