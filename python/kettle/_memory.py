@@ -33,7 +33,7 @@ def create() -> int:
 
 
 class Memory:
-    """Gives out parts of a memfd.
+    """Gives out parts of a memfd, which must stay open until `close`.
 
     Touching a page for the first time costs more than filling it. So a part is used
     again, lowest first, but only once the program has dropped every view of it.
@@ -49,6 +49,7 @@ class Memory:
         self._dropped: deque[tuple[int, int]] = deque()
         """Parts that are free, but not yet in `_free`. Any thread may add one."""
         self._closed = False
+        self._fd, self._allocated = fd, 0
 
     def take(self, size: int) -> int:
         """Return the start of a part that is the caller's until it calls `view`."""
@@ -57,6 +58,7 @@ class Memory:
         for i, (start, end) in enumerate(self._free):
             if end - start >= size:
                 self._free[i : i + 1] = [(start + size, end)] * (end > start + size)
+                self._allocate(start + size)
                 return start
         raise OSError(errno.ENOMEM, "the tensors that are kept do not fit in memory")
 
@@ -81,6 +83,13 @@ class Memory:
         self._gather()
         for start, end in self._free:
             self._discard(start, end)
+
+    def _allocate(self, end: int) -> None:
+        """Take pages before the daemon writes to them, or they count toward its limit."""
+        if end > self._allocated:
+            end = _round_up(end, mmap.PAGESIZE)
+            os.posix_fallocate(self._fd, self._allocated, end - self._allocated)
+            self._allocated = end
 
     def _drop(self, start: int, size: int, forks: int) -> None:
         if forks != _forks:  # Another process may still have a view of it.
