@@ -13,6 +13,18 @@ from typing import IO
 TIMED_OUT = 5
 """The command's exit code for a wait that took too long."""
 
+_starting = threading.RLock()
+"""Delays another thread's fork, such as a data loader's, while a command is started.
+
+The child would inherit the command's ends of the pipes, whose readers would then wait
+until the child had ended.
+"""
+os.register_at_fork(
+    before=_starting.acquire,
+    after_in_parent=_starting.release,
+    after_in_child=_starting.release,
+)
+
 
 class KettleError(Exception):
     """The command failed. `code` is its exit code, which says what kind of failure."""
@@ -99,17 +111,18 @@ def running(
     One that holds a folder must outlast the signals that the program handles. It ends
     when it reads a line, or with the program, when its pipes close.
     """
-    process = subprocess.Popen(
-        ["kettle", *arguments],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.PIPE,
-        encoding="utf-8",
-        errors="surrogateescape",
-        start_new_session=holds,
-        pass_fds=pass_fds,
-        env={**os.environ, "KETTLE_WATCH_OWNED": "1"} if holds else None,
-    )
+    with _starting:
+        process = subprocess.Popen(
+            ["kettle", *arguments],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            encoding="utf-8",
+            errors="surrogateescape",
+            start_new_session=holds,
+            pass_fds=pass_fds,
+            env={**os.environ, "KETTLE_WATCH_OWNED": "1"} if holds else None,
+        )
     assert process.stdin and process.stdout
     with process.stdin, process.stdout:
         try:

@@ -149,6 +149,25 @@ class Publishing(unittest.TestCase):
         """)
         self.assertEqual(done.returncode, 0, done.stderr)
 
+    def test_a_fork_just_after_the_call_does_not_hold_the_step_up(self) -> None:
+        done = trainer("""
+            import _posixsubprocess, subprocess, threading, time
+            starting = threading.Event()
+            def slowly(*arguments):  # The pipes have been made.
+                starting.set(), time.sleep(0.2)
+                return _posixsubprocess.fork_exec(*arguments)
+            subprocess._fork_exec = slowly
+            step = kettle.publish_tensors(state, "team/loader@1")
+            assert starting.wait(30)
+            if not (loader := os.fork()):
+                time.sleep(60), os._exit(0)
+            try:
+                step.wait(30)
+            finally:
+                os.kill(loader, 9)
+        """)
+        self.assertEqual(done.returncode, 0, done.stderr)
+
     def test_bad_input_is_refused_at_once(self) -> None:
         w = np.ones(2)
         cases: list[tuple[dict[str, Any], dict[str, Any], str]] = [
