@@ -40,7 +40,18 @@ Frames with no base are not kept. They are large, and one made from rotten bytes
 
 ## Results
 
-See below.
+One holder on loopback and tmpfs, with all ends on 32 cores that have AVX2 only. Three runs of `53a59376` and `6cd6e32a` in turn, with fresh bytes, all checked. The later build has other changes to the data path too.
+
+| Step | Seconds before | After | Share that crossed, before | After | Holder's CPU s/GiB, before | After |
+|---|---|---|---|---|---|---|
+| 2 GiB to three, 0.4% changed | 1.14–1.19 | 0.93–1.04 | 0.87–0.96 | 0.007–0.029 | 2.2–3.4 | 1.3–1.5 |
+| 2% | 1.09–1.16 | 0.90–1.02 | 0.92–0.97 | 0.029–0.046 | 1.8–3.1 | 1.4–1.7 |
+| 13% | 1.10–1.19 | 1.06–1.20 | 0.97 | 0.14–0.25 | 2.0–2.8 | 1.8–2.2 |
+| 4 GiB to one, 2%, under a profiler | 0.78–0.83 | 0.87–0.88 | 0.97 | 0.03 | 1.5 | 1.1–1.2 |
+
+So on loopback one receiver waits 7% longer, for a sixth less CPU at both ends together. I did not find out why. The target of 1.2 times curl is missed: it is 1.9 to 2.7.
+
+The cache was not timed by itself. With 24 machines and 20% changed, a trace gave senders 0.3 ns a byte on average, where thorough coding took 1.2 in a benchmark on the same busy machine.
 
 ## Why steps varied
 
@@ -63,4 +74,4 @@ With both ends on one machine, the processors are the limit, and a delta saves l
 | All | 1.05 | All | 2.48 |
 
 The receiver's checks and writes alone are 1.4, and curl does no checks. Reading the base in place from a mapping, and keeping it open between frames, might save 0.25 of the 3.5; I built neither.
-The gain of a delta is on real links: a port of 25 Gbit/s then carries a 2% step at 100 GB/s of weights.
+The gain of a delta is on real links: at 3% of the bytes, a port of 25 Gbit/s is no longer the limit of a step.
