@@ -100,7 +100,11 @@ func (h *HugePages) Write(p []byte, offset int64) bool {
 // Use has do read or write some bytes of the file where they lie, and returns what it says. It returns false if they are not
 // in huge pages, or the file has lost them. Do must not keep them, and may be stopped halfway.
 func (h *HugePages) Use(offset, length int64, do func([]byte) bool) bool {
-	return h != nil && h.runs[offset/hugeRun].huge.Load() && h.use(offset, length, do)
+	if h == nil || !h.runs[offset/hugeRun].huge.Load() {
+		return false
+	}
+	defer resident.add(&h.mapping, offset, offset+length)
+	return h.use(offset, length, do)
 }
 
 // collapse moves a run to huge pages, and fills its holes. EAGAIN says nothing about other runs.

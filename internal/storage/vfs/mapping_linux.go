@@ -39,8 +39,8 @@ func (m *mapping) close() {
 
 // use returns what do says of some bytes, which it must not keep. It returns false if they are not mapped, or if touching
 // them faults: the file may have been cut short, or have a hole on a full disk. Then do has been stopped halfway.
+// The caller must have the pages shed.
 func (m *mapping) use(offset, length int64, do func([]byte) bool) bool {
-	defer resident.add(m, offset, offset+length)
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if offset+length > int64(len(m.mapped)) {

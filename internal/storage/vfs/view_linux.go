@@ -21,5 +21,9 @@ func (v *View) Close() { v.close() }
 // Read returns what test says of some bytes, which it must not keep. It returns false if the view lacks them, or the file
 // has lost them.
 func (v *View) Read(offset, length int64, test func([]byte) bool) bool {
+	// Its readers go in order, so each sheds the pages that it has passed. They are too fast to wait for the resident set.
+	if passed := (pageRange{offset / hugePage, (offset+length)/hugePage - 1}); passed.first <= passed.last {
+		defer v.shed(passed)
+	}
 	return v.use(offset, length, test)
 }
