@@ -2,6 +2,7 @@ package python
 
 import (
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -16,6 +17,13 @@ func TestTensorsGoFromATrainersMemoryIntoAWorkers(t *testing.T) {
 	script, err := filepath.Abs("steps.py")
 	s.Must(err)
 	s.on(0).Run(0, s.python, "-W", "error", script, strconv.Itoa(s.Nodes[1].PID()))
+	log, err := os.ReadFile(s.Nodes[0].Log)
+	s.Must(err)
+	for _, command := range []string{"alias team/pick@best 2", "alias team/pick@best --remove"} {
+		if !strings.Contains(string(log), command) {
+			t.Errorf("the log does not say who ran %q", command)
+		}
+	}
 }
 
 func TestStepsStayExactAndInOrderWhileDaemonsAreKilled(t *testing.T) {

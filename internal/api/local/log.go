@@ -86,7 +86,7 @@ func describeChange(r request) (command, release string) {
 	case r.Unpublish != "":
 		return "unpublish", r.Unpublish
 	case r.Alias != nil:
-		return "alias " + cmp.Or(r.Alias.Tag, "--remove"), r.Alias.Name
+		return "alias " + r.Alias.Name + " " + cmp.Or(r.Alias.Tag, "--remove"), ""
 	case r.Retire != nil:
 		return "unpublish", r.Retire.Name
 	case r.Standing != nil:
