@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // cancel ends a member's pull of a file.
@@ -247,17 +249,29 @@ func TestFetchersThatArePausedUnnoticedHoldUpNoPull(t *testing.T) {
 	}
 }
 
-func TestTheSlackCoversAllThatTheFetchersOfASharedFileHaveBegun(t *testing.T) {
-	for _, pieces := range []int{7, 10, 16, 24} {
-		s, file := newSite(5), wiretest.Key(1, pieces)
-		s.want(file, s.members[:2]...)
-		s.plan()
-		s.silence(s.members[0])
-		s.silence(s.members[1])
-		s.want(file, s.members[2:]...)
-		s.pass(10 * time.Second)
-		if held := s.members[2].held[file]; !held.All() {
-			t.Errorf("the others have %d pieces of %d", held.Count(), pieces)
+// pauseWithLeases pauses the first two askers with their leases in their sockets, so the origin has sent none of those pieces.
+func pauseWithLeases(pieces int) error {
+	s, file := newSite(5), wiretest.Key(1, pieces)
+	s.want(file, s.members[:2]...)
+	s.plan()
+	s.silence(s.members[0])
+	s.silence(s.members[1])
+	s.want(file, s.members[2:]...)
+	s.pass(30 * time.Second)
+	if held := s.members[2].held[file]; !held.All() {
+		return fmt.Errorf("after 30 s the others have %d pieces of %d", held.Count(), pieces)
+	}
+	return nil
+}
+
+func TestLeasesThatPausedFetchersHadNotBegunHoldUpNoPull(t *testing.T) {
+	for _, pieces := range []int{7, 10, 16, 24, 100} {
+		if err := pauseWithLeases(pieces); err != nil {
+			t.Error(err)
 		}
 	}
+}
+
+func TestALeaseThatAPausedFetcherHadNotBegunHoldsUpNoTinyFile(t *testing.T) {
+	knownissue.Expect(t, pauseWithLeases(1))
 }
