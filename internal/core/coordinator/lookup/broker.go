@@ -6,7 +6,7 @@
 // Different hubs may give different listings, so a question names its hub, and only members of that hub share an answer
 // (hubs.go, sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
 // with the best (memory.go, offers.go) that package access allows the caller (access.go). The real lookup goes on meanwhile, and
-// its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go, turn.go, store.go), and
+// its answer corrects the saved listings (history.go, correct.go). One machine's failure is not the hub's (outage.go, turn.go, store.go), and
 // nor is its refusal or its listing (doubt.go, blocked.go, second.go). Every answer says how old it is (age.go),
 // and every node is told of a refusal (refusal.go).
 //
@@ -70,14 +70,15 @@ type Site interface {
 
 // Broker holds the questions that members have asked the coordinator, and their recent answers.
 type Broker struct {
-	site     Site
-	hub      *uplink.Contact
-	hubs     hubs
-	history  history
-	siteHubs map[string]siteHub // by the name of a --remote site
-	queries  []*query
-	recalls  []*recall
-	silent   map[wire.Addr]bool // the members that are not heard from
+	site      Site
+	hub       *uplink.Contact
+	hubs      hubs
+	history   history
+	corrector corrector
+	siteHubs  map[string]siteHub // by the name of a --remote site
+	queries   []*query
+	recalls   []*recall
+	silent    map[wire.Addr]bool // the members that are not heard from
 	// served is when the hub last gave any member a listing or a refusal.
 	served   time.Time
 	servedTo []wire.Addr // the last few such members
@@ -340,6 +341,7 @@ func without(addrs []wire.Addr, addr wire.Addr) []wire.Addr {
 // Tick does whatever is due for each question, and forgets those that nobody has asked lately.
 func (b *Broker) Tick(now time.Time) {
 	b.ticked = now
+	b.sendCorrections(now)
 	b.tickRecalls(now)
 	b.queries = slices.DeleteFunc(b.queries, func(q *query) bool {
 		b.pursue(now, q)
@@ -483,9 +485,7 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 		correction := wire.NewCorrection(q.Target, answer.Listing)
 		q.witnesses.add(now, agent, correction, answer.Handed)
 		informed := b.history.record(now, q.Hub, agent, correction, answer.Listing.Private && !answer.Listing.Unsure, b.hubs.arrivals)
-		for _, member := range b.hubs.users(q.Hub, informed) {
-			b.site.Send(member, correction)
-		}
+		b.correct(now, q, b.history.last(q.Hub, correction.Target), informed)
 	}
 	q.unseconded = b.lacksSecond(now, q, agent, answer)
 	b.conclude(now, q, answer)
