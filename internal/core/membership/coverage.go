@@ -20,7 +20,7 @@ import (
 // it up for Config.DeadAfter.
 //
 // The second is that the coordinator has a copy of the budget from the latest term. A term is a stretch of leasing by
-// one coordinator with one set of replicas, and no lease is sent until all those replicas have recorded it and a quorum
+// one coordinator in which no replica is left with an old copy, and no lease is sent until all those replicas have recorded it and a quorum
 // has acknowledged the term. Any two quorums share a member, so once a quorum of witnesses has reported, the
 // coordinator has heard of the latest term, and can compare its copy with that. Terms elect nobody.
 type Coverage struct {
