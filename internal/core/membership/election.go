@@ -307,10 +307,18 @@ func (e *Election) advance(now time.Time) {
 		e.session.jitter = max(e.session.jitter, min(lag, maxLag))
 	case lead && e.leaving != staying: // There is nobody to tell.
 		e.leaving = left
-	case lead && e.eligible():
+	case lead && e.eligible() && !e.awaitsSwampedSeed(now):
 		e.roster = newRoster(now, e.cfg, e.dialer, &e.memory, &e.session)
 		e.follow(now, e.dialer.Dial(e.cfg.Self, e.cfg.Name, wire.ForSite), e.roster.info())
 	}
+}
+
+// awaitsSwampedSeed reports whether this is a first boot at which a crowd is asking the seeds, and another has neither
+// answered nor refused. It may be coordinating behind a long queue. If this node led too, thousands would have to join twice.
+func (e *Election) awaitsSwampedSeed(now time.Time) bool {
+	s := e.search
+	return e.mayBootstrap() && len(e.askers.serials) > e.cfg.crowd() && now.Sub(s.began) < swampedPatience &&
+		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.pending && c.since.IsZero() })
 }
 
 func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {

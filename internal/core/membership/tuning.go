@@ -105,6 +105,8 @@ const (
 	maxAcquainted = 100
 	// crowdStride is the search.stride of a node that has never been in its site, and so may be one of thousands.
 	crowdStride = 2 * time.Second
+	// swampedPatience outlasts two repeats of a TCP handshake that a full queue has dropped.
+	swampedPatience = 4 * time.Second
 	// fullPause is the least time for which a node stays away from a site that is full.
 	fullPause = 10 * time.Second
 	// tickMargin allows for the time between two ticks.
