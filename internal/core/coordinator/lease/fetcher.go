@@ -16,7 +16,7 @@ const (
 	// shortlist is how many candidates for a lease are compared, if one of them is sound.
 	shortlist = 256
 	// maxTinyLeases is how many leases a member may have, and still be preferred for the next tiny file.
-	maxTinyLeases = 32
+	maxTinyLeases = uplink.MinSlots
 	// spotHandicap is how many leases a lasting machine gets before a spot machine gets any. Spot machines vanish
 	// together, and the slack could not replace all that they were fetching.
 	spotHandicap = 2 * uplink.MinSlots
@@ -224,20 +224,29 @@ func (p *plan) loads() map[*availability.Member]int {
 // counts as -1, for as long as it keeps up and has room.
 func (p *plan) tinyLoads() map[*availability.Member]int {
 	load := p.loads()
-	slots, tiny := map[*availability.Member]float64{}, map[*availability.Member]bool{p.tinyFetcher: true}
+	slots, late := map[*availability.Member]float64{p.tinyFetcher: 0}, map[*availability.Member]bool{}
 	for _, l := range p.leases {
-		slots[l.to] += p.route(l).Load(l.Bytes())
-		if l.lapsed || p.lateness(l) > 0 {
-			slots[l.to] = uplink.MinSlots
+		if l.fetches() && l.Key.Tiny() {
+			slots[l.to] += p.route(l).Load(l.Bytes())
 		}
-		tiny[l.to] = tiny[l.to] || l.fetches() && l.Key.Tiny()
+		late[l.to] = late[l.to] || l.lapsed || p.lateness(l) > 0
 	}
-	for m := range tiny {
-		if tiny[m] && m != nil && load[m] < maxTinyLeases && slots[m] < uplink.MinSlots-1 {
+	for m, filled := range slots {
+		if m != nil && !late[m] && load[m] < maxTinyLeases && filled < p.tinySlots(m) {
 			load[m] = -1
 		}
 	}
 	return load
+}
+
+// tinySlots returns how many of the origin link's slots a member may fill with tiny files. They must take only a small part of its
+// uplink, or the site would get them later than from several members.
+func (p *plan) tinySlots(m *availability.Member) float64 {
+	const most, headroom = uplink.MinSlots - 1, 4
+	if m.Uplink.Rate == 0 || p.origin.Rate() == 0 {
+		return most
+	}
+	return min(max(float64(m.Uplink.Rate)/(headroom*p.origin.Rate()), 1), most)
 }
 
 // spares reports whether a member is the coordinator, and there are others who can fetch instead. If the coordinator's
