@@ -14,13 +14,14 @@ Nothing measured that, so `kettle-lab sim peak` came first. It pauses or powers 
 | Shards or medium: the spot machine with the only copy | 58.8 s, all | 1.8 s, none |
 | Shards or medium: most of the spot machines that ask | 59.8 s, 5 of 24 | 1.9 s, none |
 | Small: a spot fetcher, the only holder, or most | 60.4 s, all | 3.4 s, none |
-| Small: any lasting machine | 59.7 s, 12 | 58.8 s, 2 |
-| Small: a replica | 59.7 s, 10 | 54.6 s, 1 |
+| Small: any lasting machine | 59.7 s, 12 | 59.8 s, 4 |
+| Small: a replica | 59.7 s, 10 | 1.0 s, none |
 | Small: the coordinator | 55.2 s, 2 | 1.1 s, none |
 | Small: a lasting machine that is fetching | 59.7 s, 12 | **59.6 s, 12** |
 
 With 1,500 members and twelve askers, the worst of three moments for shards and medium was 3.5 s, for the spot holder.
-On twelve real daemons, with three alternating runs on a busy machine, REALSPOT
+On twelve real daemons, with three alternating runs on a busy machine, a pull whose only holder had vanished took at worst 61.8 s before and 5.0 s now, where a cold pull takes 1.2 s.
+Small files with a floor of 4 s, of whose eight spot askers six vanished, took 63.6 s and 7.8 s.
 
 **My wrong guess** was that large files needed a new design too. They already met the target. Every long wait came from a spot machine, or from a file with no slack.
 
@@ -51,7 +52,9 @@ Once the origin has been asked for such a file, a second request passes the boun
 | The coordinator takes no lease in the quarter second after others were given a listing. It has each listing first, and used to get `config.json`. | The coordinator: 1 of 12 became none. |
 | A shared file keeps room under the bound for one fetcher more than it has. | Two fetchers of a file of 16 pieces that are paused with their leases cost seconds, and not a minute. Such a file has three leases at once in place of four. |
 
-REALAB
+**Fewer fetchers cost speed.** On twelve real daemons and 14 cores, with links only a quarter faster than the origin's, 400 files of 400 KiB took 5.4 to 5.8 s with the first and third changes, and 5.1 to 5.3 s without.
+1,500 files of 20 KiB took 5.4 to 8.0 s against 4.8 to 6.1. So a fetcher is now filled only to eight leases, and to a quarter of its uplink. In the simulation that gives back a little: 4 of 12 runs wait, where 2 did.
+The first form is in 5fb03c88. I have not timed the second on real daemons.
 
 Not built:
 

@@ -25,7 +25,10 @@ So whoever is asked by a newcomer now looks at its rank, and names no leader if 
 | 53a59376 | 40.7 s | 3.7 s | 5.1 s | 1.031 |
 | Both changes | 35.5 s | 3.4 s | 0.1 s | 1.000 |
 
-The machines boot over six seconds, and the first lease waits for the first term. TENK
+The machines boot over six seconds, and the first lease waits for the first term.
+
+With 10,000 at the usual costs, booting within a second, the origin starts after 1.0 to 1.1 s, before and after. In some runs a seed that started late got no answer from the swamped coordinator within 0.6 s, and led too: about 3,000 machines joined twice.
+A seed that a crowd is asking now waits up to 4 s for another's answer. TENK2
 
 ## Why the wait after a mass loss grew
 

@@ -33,4 +33,5 @@ The same would happen to a real site whose machines ask for many different model
 One correction for each leader would spare the coordinator, but each leader would still send 700 for each name. It was not built.
 A correction that is still waiting is lost with its coordinator, as one in flight always was. The next lookup of that name repeats it.
 
-FULLWARM
+At full size the worst wait is now **8.2 s, and the median 4.0 s, so the target of 5.4 s is still missed.** Other changes to the swarm came between the two runs.
+My guess for the tail is that a member that needs other neighbours says so only in its next report, 3 s later. I have not shown that.
