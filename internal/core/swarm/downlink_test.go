@@ -22,6 +22,20 @@ func TestConnectionsAreAddedOnlyAsFarAsTheLinkCanUseThem(t *testing.T) {
 	}
 }
 
+func TestLinksThatLingerFromTheLastReleaseDoNotCountAsConnections(t *testing.T) {
+	r := newRig(1000, 0, 1)
+	r.meet(0, r.run(0, 1000))
+	const idle = 5
+	for n := range idle {
+		r.Receive(r.meet(1+n, r.run(0, 0)), &wire.Decline{Key: r.key})
+	}
+	r.Flush()
+	r.neighbours[0].rate = 400e6
+	if r.addConnections(); r.Neighbours() != 3+idle {
+		t.Errorf("there are %d links, of which %d are idle", r.Neighbours(), idle)
+	}
+}
+
 func TestTheNextPieceIsRequestedBeforeTheLastEnds(t *testing.T) {
 	r := newRig(100, 0, 1)
 	link := r.meet(0, r.run(0, 100))
@@ -144,5 +158,20 @@ func TestASupplierThatHasRecoveredIsAskedAgain(t *testing.T) {
 	}
 	if waited := r.now.Sub(began); waited > 10*time.Second {
 		t.Errorf("it was not asked for %s", waited)
+	}
+}
+
+func TestAReceiverOfDeltasNeedNotProveItsUplinkToUseMoreLinks(t *testing.T) {
+	for saved, want := range map[int64]bool{0: false, manifest.MinPieceLength * 97 / 100: true} {
+		r := newRig(1000, 0, 1)
+		first, twin := r.meet(1, r.run(0, 1000)), r.meet(1, r.run(0, 1000))
+		r.Flush()
+		request := r.neighbours[0].requests[0]
+		r.Saved(first, request.id, Saving{Bytes: saved})
+		r.Arrived(first, &wire.Piece{ID: request.id, Key: r.key, Index: request.piece}, Stored)
+		r.Tick()
+		if told := wiretest.Take[wire.Uplink](twin); (len(told) > 0 && told[0].Proven) != want || r.Uplink().Proven {
+			t.Errorf("with %d bytes saved, the holder was told %+v, and the coordinator is told %+v", saved, told, r.Uplink())
+		}
 	}
 }
