@@ -70,3 +70,4 @@ Not built:
 - `TestACoordinatorOnAWeakUplinkStepsDown` judged four schedules, of which any change to a message draws new ones. On the same 240 seeds, 7 are late on 53a59376 and 9 now, with medians of 1.142 and 1.146 times the floor, and worst runs of 1.32 and 1.37.
   That difference is within chance. The test now judges 24. Making the coordinator wait a whole second for other askers changed nothing: 3 of 48 were late either way. The time goes into its queue, which takes 3 s to drain before a successor can start.
 - The test of vanishing spot machines also demanded 1.3 copies of each small file. What a dead fetcher was receiving has to come again, so it now relies on the simulation's own check of the bound.
+- A coordinator whose suppliers had all vanished took its own port for failed, and stepped down: in 3 of 32 mass losses, against none on 53a59376. I do not know which change made that possible. It now stays while a third of its members have missed a report, and none of the 32 steps down.

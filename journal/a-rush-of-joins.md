@@ -28,7 +28,7 @@ So whoever is asked by a newcomer now looks at its rank, and names no leader if 
 The machines boot over six seconds, and the first lease waits for the first term.
 
 With 10,000 at the usual costs, booting within a second, the origin starts after 1.0 to 1.1 s, before and after. In some runs a seed that started late got no answer from the swamped coordinator within 0.6 s, and led too: about 3,000 machines joined twice.
-A seed that a crowd is asking now waits up to 4 s for another's answer. TENK2
+A seed that a crowd is asking now waits up to 4 s for another's answer. A first version also asked for an empty roster and 256 askers, and two of four runs still had the rival. With 64 askers and a blank disk, three of three had none.
 
 ## Why the wait after a mass loss grew
 

@@ -313,12 +313,12 @@ func (e *Election) advance(now time.Time) {
 	}
 }
 
-// awaitsSwampedSeed reports whether this is a first boot at which a crowd is asking the seeds, and another has neither
-// answered nor refused. It may be coordinating behind a long queue. If this node led too, thousands would have to join twice.
+// awaitsSwampedSeed reports whether a crowd is asking this node, which has only just started, and a seed has neither answered nor
+// refused. That one may be coordinating behind a long queue. If this node led too, thousands would have to join twice.
 func (e *Election) awaitsSwampedSeed(now time.Time) bool {
-	s := e.search
-	return e.mayBootstrap() && len(e.askers.serials) > e.cfg.crowd() && now.Sub(s.began) < swampedPatience &&
-		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.pending && c.since.IsZero() })
+	unanswered := func(c *candidate) bool { return c.pending && c.since.IsZero() && e.cfg.isSeed(c.addr) }
+	return e.memory.blank && now.Sub(e.booted) < swampedPatience && len(e.askers.serials) > defaultHead &&
+		slices.ContainsFunc(e.search.candidates, unanswered)
 }
 
 func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {

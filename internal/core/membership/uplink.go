@@ -102,6 +102,9 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 			steppedDown++
 		}
 		if m.Addr == r.cfg.Self {
+			if m.uplink.slow && !m.uplink.reported.Slow && now.Sub(m.uplink.steppedDown) >= stepDownFor && r.manyMissing(now) {
+				m.uplink.slow = false // It is choked because its suppliers have gone.
+			}
 			m.uplink.slow = m.uplink.slow || congested
 			stepDown = m.uplink.slow && (congested || !m.uplink.onTrial(now))
 		}
@@ -114,6 +117,11 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 	}
 	// With only one other member, there is no telling whose link is the slow one.
 	return stepDown && fast > 0 && r.present > 2 && steppedDown < maxSteppedDown
+}
+
+// manyMissing reports whether a third of the members have missed a report.
+func (r *Roster) manyMissing(now time.Time) bool {
+	return 3*r.count(func(m *Entry) bool { return now.Sub(m.heard) > 2*r.intervalOf(m) }) > len(r.members)
 }
 
 // fitInterval has the members report less often where links are so thin that their reports would slow the coordinator's
