@@ -114,6 +114,17 @@ func TestAnInterruptedPullKeepsWhatItsPacksHaveBrought(t *testing.T) {
 	wantSentOnce(c, 0)
 }
 
+func TestADaemonThatIsStoppedKeepsWhatItsPacksHaveBrought(t *testing.T) {
+	c := cluster.New(t, 2<<20, newRepo(dataset))
+	n := c.Serve(1)[0]
+	wait := startPull(c, n)
+	c.Await("the hub sends", func() bool { return c.Hub.Sent(cluster.Site) > fileCount*fileSize/3 })
+	n.Stop()
+	n.Boot()
+	wait()
+	wantSentOnce(c, fileCount/6) // Those are the requests under way, at worst.
+}
+
 func TestPacksOutlastTheirCoordinatorAndTheirFetcher(t *testing.T) {
 	for victim := range 2 {
 		t.Run(fmt.Sprint(victim), func(t *testing.T) {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/pack"
@@ -54,14 +55,16 @@ func (l *leases) salvage(sl *slot, table pack.Table, contents [][]byte) error {
 	if err := s.markLike(table.Key(), table); err != nil {
 		return err
 	}
-	record, err := s.store.PutPack(l.loop.Context(), table, contents)
-	if err == nil {
-		l.loop.Post(func() {
-			l.counters.receive(sl, status.Bytes{Origin: table.Bytes()})
-			s.imported([]storage.Record{record})
-		})
+	record, err := s.store.PutPack(context.WithoutCancel(sl.ctx), table, contents) // The node may be stopping.
+	if err != nil {
+		l.log.Warn("cannot keep some small files, which will be fetched again", "files", len(table), "error", err)
+		return err
 	}
-	return err
+	l.loop.Post(func() {
+		l.counters.receive(sl, status.Bytes{Origin: table.Bytes()})
+		s.imported([]storage.Record{record})
+	})
+	return nil
 }
 
 // PrivateElsewhere is [access.Ledger.PrivateElsewhere].

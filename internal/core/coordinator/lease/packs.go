@@ -141,8 +141,11 @@ func (p *plan) claimFiles(key source.Key) bool {
 	return !e.dissolved
 }
 
-// unfair reports whether a pack's files need what only they can have: helpers, or other sites' copies.
-func (p *plan) unfair(n *need) bool { return n.cutOff || p.originFails(n) }
+// unfair reports whether a pack's files need what only they can have: helpers, other sites' copies, or leases that fit a low rate.
+func (p *plan) unfair(n *need) bool {
+	rate := p.origin.bucket.Rate
+	return n.cutOff || p.originFails(n) || rate > 0 && n.Key.Size > rate
+}
 
 // packReturned dissolves a pack whose lease has gone wrong, unless the origin has only put all of it off.
 func (t *Table) packReturned(now time.Time, l *lease, ret wire.Return) {

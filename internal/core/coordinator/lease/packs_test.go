@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/pack"
@@ -61,6 +62,15 @@ func TestAPackIsDissolvedIfOneOfItsFilesIsWantedFirst(t *testing.T) {
 	s.pass(time.Second)
 	if m := s.members[0]; len(m.leases) > 0 || m.notice.Problem == nil || s.sent[files[7]] != 1 || !s.enlist(files).Dissolved {
 		t.Errorf("the pack has the leases %v, and the notice %+v", m.leases, m.notice)
+	}
+}
+
+func TestAPackIsDissolvedIfItWouldPassTheOriginRate(t *testing.T) {
+	s, files := configure(lease.Config{Site: "a", OriginRate: 100_000}, 1), smallFiles(100, 9000)
+	s.enlist(files)
+	s.want(files.Key(), s.members[0])
+	if s.pass(time.Second); s.asked > 0 || s.members[0].notice.Problem == nil {
+		t.Errorf("there are %d leases, and the notice %+v", s.asked, s.members[0].notice)
 	}
 }
 
