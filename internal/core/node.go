@@ -327,6 +327,10 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.hearReceipt(msg)
 	case *wire.Introduce:
 		n.swarm.Meet(msg)
+	case *wire.Pause:
+		n.swarm.Pause(msg)
+	case *wire.Spare:
+		n.swarm.Spare(msg)
 	case *wire.Plan:
 		n.swarm.Follow(msg)
 		n.reporter.urgent = n.reporter.urgent || msg.Confirm

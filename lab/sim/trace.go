@@ -52,6 +52,8 @@ func (w *world) observe(l *link, m wire.Message) {
 			parents = append(parents, w.nameOf(addr))
 		}
 		w.say(from, "plans for %s: parents %v, depth %d, to confirm: %v", to, parents, m.Depth, m.Confirm)
+	case *wire.Pause:
+		w.say(from, "pauses release %d at %s for %v", m.Release, to, m.For)
 	case *wire.PlanFailing:
 		w.say(from, "says that its plan is failing; trouble %d", m.Trouble)
 	case *wire.Notice:

@@ -6,7 +6,7 @@
 //
 //   - availability tracks who has and wants what;
 //   - lease chooses the fetchers, within what budget allows a file to cost and what uplink says a link can carry;
-//   - plan arranges the askers of a warm release in trees;
+//   - plan arranges the askers of a warm release in trees, and share decides which release goes first on the site's links;
 //   - lookup asks the origin once for the whole site which files a name stands for;
 //   - compare shares the checks that a repository really has a private file;
 //   - federation polls the other sites, whose polls are answered in remote.go;
@@ -37,6 +37,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lookup"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/plan"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/share"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/core/rows"
@@ -88,6 +89,7 @@ type Coordinator struct {
 	paused      pauseRecord
 	mesh        mesh
 	planner     *plan.Planner
+	sharer      *share.Sharer
 	prover      prover
 	finder      holderFinder
 	seating     rows.Seating
@@ -129,6 +131,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	c.statuses.byMember = map[wire.Addr]wire.MemberStatus{}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.planner = plan.New(c.send)
+	c.sharer = share.New(c.send, c.planner.Running)
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
 	c.lookups.SetRegrouping(c.regrouping(now))
@@ -267,6 +270,7 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.lookups.Tick(now)
 	c.board.Tick(now)
 	c.tracker.RequestPages(c.send)
+	c.sharer.Review(now, c.tracker.Wanted())
 	if c.mesh.sample(now, c.tracker.Wanted()) {
 		c.prover.expire(now)
 		c.table.Book().ReviewStored()

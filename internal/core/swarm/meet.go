@@ -82,17 +82,17 @@ func (s *Swarm) Needs(key source.Key) Needs {
 	}
 	return Needs{
 		Lonely:  s.lonely(f, false, false) || (f.gateway() && (s.lonely(f, true, false) || s.now.Sub(s.rack.mateLost) < linger)),
-		Starved: f.held != nil && f.route() == nil && !slices.ContainsFunc(f.views, s.supplies),
+		Starved: f.held != nil && f.route() == nil && !s.sharing.paused(f) && !slices.ContainsFunc(f.views, s.supplies),
 		Gateway: f.gateway(),
 		First:   s.Rack != "" && !f.gateway() && f.began.Sub(f.release.began) < newFor,
 	}
 }
 
 // supplies reports whether a neighbour has pieces of a file that this node lacks, and is fit to send them.
-func (s *Swarm) supplies(v *view) bool {
+func (h *neighbourhood) supplies(v *view) bool {
 	f := v.file
 	n := v.neighbour
-	if v.has == nil || f.held == nil || n.remote || n.slow || s.stuck(n) || v.barred() {
+	if v.has == nil || f.held == nil || n.remote || n.slow || h.stuck(n) || v.barred() {
 		return false
 	}
 	return v.sealed || (!f.repair.guided && v.has.DifferenceCardinality(f.held) > 0)
@@ -118,7 +118,7 @@ func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
 		}
 	}
 	few := (len(dialled) < minDialled/sharers && len(all) < enough/sharers) ||
-		(len(all) < plenty/sharers && s.undersupplied && f.route() == nil && outside == f.gateway())
+		(len(all) < plenty/sharers && s.undersupplied && f.route() == nil && !s.sharing.paused(f) && outside == f.gateway())
 	return few && len(f.views) < maxNeighbours/2 // In a site that is slow throughout, the search must end.
 }
 

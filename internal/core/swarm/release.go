@@ -16,6 +16,8 @@ type release struct {
 	began, wanted time.Time
 	// gateway is set once the node may take its files from other racks; see rack.go.
 	gateway bool
+	// pausedUntil is when the coordinator's last pause of the release ends; see share.go.
+	pausedUntil time.Time
 	// route is nil unless the release follows a plan; see route.go.
 	route *route
 }
@@ -26,6 +28,14 @@ func (r *release) tag() uint32 {
 		return 0
 	}
 	return uint32(r.number)
+}
+
+// lacks returns left, or zero if the release is nil.
+func (r *release) lacks() int64 {
+	if r == nil {
+		return 0
+	}
+	return r.left
 }
 
 // releaseOf returns the release with a number, or nil for zero.

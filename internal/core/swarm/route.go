@@ -164,6 +164,9 @@ func (s *Swarm) followRoutes() {
 		n.tellFollowed(followed(planned, n))
 	}
 	for _, release := range planned {
+		if s.now.Before(release.pausedUntil) {
+			continue
+		}
 		r := release.route
 		var full stripeSet
 		var latest [wire.Stripes]announcement
@@ -377,6 +380,12 @@ func (s *Swarm) reviewRoutes() {
 // between them. The route is then loose.
 func (s *Swarm) reviewRoute(release *release) {
 	r := release.route
+	if s.now.Sub(release.pausedUntil) < leastPatience { // The others' pauses end a little sooner or later.
+		for stripe := range r.watch.stripes {
+			r.watch.restart(s.now, stripe, r.watch.stripes[stripe].depth)
+		}
+		return
+	}
 	var lacked stripeSet
 	for _, f := range s.order {
 		if f.route() == r && f.held != nil {

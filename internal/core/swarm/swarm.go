@@ -91,14 +91,13 @@ type Swarm struct {
 	told     time.Time // when Have messages were last sent
 
 	// Each of these parts uses only the parts before it, and never the Swarm.
-	up     *uplink
-	down   *downlink
-	slots  *slots
-	picker *picker
-	rack   *rack
+	up      *uplink
+	down    *downlink
+	slots   *slots
+	picker  *picker
+	rack    *rack
+	sharing *sharing
 
-	uploadQuota quota
-	downQuota   downloadQuota
 	// undersupplied is set if, at the last tick, the neighbours had many pieces that the node had not been able to
 	// request.
 	undersupplied bool
@@ -149,6 +148,7 @@ func New(cfg Config) *Swarm {
 	s.slots = &slots{neighbourhood: h, up: s.up, count: minSlots}
 	s.picker = &picker{neighbourhood: h, down: s.down}
 	s.rack = &rack{neighbourhood: h, up: s.up, down: s.down, slots: s.slots, picker: s.picker}
+	s.sharing = &sharing{neighbourhood: h, up: s.up, down: s.down, slots: s.slots}
 	return s
 }
 
@@ -201,6 +201,9 @@ func (s *Swarm) Want(key source.Key, want wire.Want) {
 	f.release = s.releaseOf(want.Release)
 	if f.wants() != before {
 		s.setWaitsAside(f)
+		if f.wants() { // The next tick counts exactly.
+			f.release.left += key.Size
+		}
 		s.wants++
 		f.began, f.place = s.now, s.wants
 		s.announce(f)
@@ -256,7 +259,7 @@ func (s *Swarm) Tick() {
 	s.rack.reviewHoards(s.order)
 	s.shareVerdict()
 	s.slots.updateSlots(s.order)
-	s.updateUploadQuota()
+	s.sharing.reviewUplink()
 	s.rack.reviewOutlet()
 	s.undersupplied = !s.up.resting() && !s.down.crawling && s.Backlog().Unasked >= wellAhead
 	for _, n := range slices.Clone(s.neighbours) {
@@ -273,7 +276,7 @@ func (s *Swarm) Tick() {
 	}
 	s.reviewReleases()
 	s.reviewRoutes()
-	s.updateDownloadQuota()
+	s.sharing.reviewDownlink(s.order, len(s.releases))
 	s.pursueSuspects()
 	s.expireOffenders()
 }

@@ -52,6 +52,11 @@ func (p *Planner) add(release uint64) *broadcast {
 	return b
 }
 
+// Running reports whether a release follows a plan.
+func (p *Planner) Running(release uint64) bool {
+	return p.byRelease[release] != nil && p.byRelease[release].phase == running
+}
+
 // Failing takes a member's complaint. If an earlier coordinator made the plan, the member is told that it has ended.
 func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire.PlanFailing) {
 	switch b := p.byRelease[complaint.Release]; {

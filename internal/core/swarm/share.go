@@ -1,0 +1,169 @@
+package swarm
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// There is one rule for sharing a port, in either direction. The release with the least left goes first, and the others
+// have what it cannot use. On a holder's uplink, the releases that other holders can supply come last. Package
+// coordinator/share names those, and applies the rule to the links that no single node sees.
+//
+// TCP shares a link equally between connections, so a release goes first by there being fewer transfers of the others.
+
+// linkShare is one direction of the node's port.
+type linkShare struct {
+	// first is the release that goes first, as a Request names it. It counts only while contested is set.
+	first     uint32
+	contested bool
+	// others is how many transfers the other releases may have at once.
+	others int
+}
+
+// adjust is called at each tick. It halves the other releases' transfers while the link is full, and adds one while it is not.
+func (l *linkShare) adjust(first uint32, contested bool, most int, rate, capacity float64) {
+	const full = 0.9
+	switch {
+	case !l.contested:
+		l.others = most
+	case rate < full*capacity:
+		l.others = min(l.others+1, most)
+	default:
+		l.others /= 2
+	}
+	l.first, l.contested = first, contested
+}
+
+func (l *linkShare) limits(release uint32) bool { return l.contested && release != l.first }
+
+// sharing applies the rule to the node's port.
+type sharing struct {
+	*neighbourhood
+	up    *uplink
+	down  *downlink
+	slots *slots
+
+	out, in linkShare
+	// firstLeft is what the downlink's first release has left.
+	firstLeft int64
+	// spared are as in the last wire.Spare.
+	spared []uint32
+	// received is how many bytes had come by the tick at counted. Peak is the highest rate since lifted, when the limit on the
+	// downlink was last lifted. That happens now and then, or a low peak could confirm itself.
+	received        int64
+	counted, lifted time.Time
+	peak            float64
+}
+
+// Spare takes the releases that other holders can supply.
+func (s *Swarm) Spare(m *wire.Spare) { s.sharing.spared = m.Releases }
+
+// Pause stops the node's requests for a release for a while, or lets them go on.
+func (s *Swarm) Pause(m *wire.Pause) {
+	r := s.releases[m.Release]
+	if r == nil {
+		return
+	}
+	r.pausedUntil = s.now.Add(m.For)
+	if r.route != nil && m.For > 0 && !m.All {
+		s.Tell(&wire.PlanFailing{Release: r.number, Trouble: wire.LeftPlan})
+		s.leavePlan(r)
+	}
+}
+
+// before reports whether one neighbour's release goes before another's on the uplink. Askers differ in what they have left, so
+// the first keeps its place unless another has much less.
+func (g *sharing) before(a, b *neighbour) bool {
+	if spared := slices.Contains(g.spared, a.release); spared != slices.Contains(g.spared, b.release) {
+		return !spared
+	}
+	margin := func(n *neighbour) float64 {
+		if g.out.contested && n.release == g.out.first {
+			return 0.75
+		}
+		return 1
+	}
+	return float64(a.left)*margin(a) < float64(b.left)*margin(b)
+}
+
+// reviewUplink finds the first of the releases that neighbours are taking. One that they can also get elsewhere does not count,
+// unless this node is downloading it too.
+func (g *sharing) reviewUplink() {
+	var first *neighbour
+	taking := func(n *neighbour) bool { return !n.remote && (n.uploading || n.invited || !n.queued.IsZero()) }
+	for _, n := range g.neighbours {
+		if !taking(n) || n.slow || (first != nil && !g.before(n, first)) || (n.uploading && g.up.stalled(n)) {
+			continue
+		}
+		if v := n.view(n.asked); (v != nil && v.file.wants()) || n.unsentFile() != nil {
+			first = n
+		}
+	}
+	if first == nil {
+		g.out.contested = false
+		return
+	}
+	contested := slices.ContainsFunc(g.neighbours, func(n *neighbour) bool { return taking(n) && n.release != first.release })
+	g.out.adjust(first.release, contested, int(g.slots.allSlots()), g.up.latest, g.up.rate)
+}
+
+// holdsUpload reports whether a neighbour must leave the uplink to the first release. None waits much over a second for that.
+func (g *sharing) holdsUpload(n *neighbour) bool {
+	if !g.out.limits(n.release) {
+		return false
+	}
+	uploads := 0
+	for _, other := range g.neighbours {
+		if other != n && other.release != g.out.first && g.slots.slotsTaken(other) > 0 {
+			uploads++
+		}
+	}
+	overdue := !n.queued.IsZero() && g.now.Sub(n.queued) > stuckAfter
+	return uploads >= g.out.others && (uploads > 0 || !overdue)
+}
+
+// reviewDownlink finds the release with the least left, of those that are behind their neighbours.
+func (g *sharing) reviewDownlink(files []*file, releases int) {
+	rate := float64(g.down.received-g.received) / g.now.Sub(g.counted).Seconds()
+	g.received, g.counted = g.down.received, g.now
+	if g.now.Sub(g.lifted) > restTime {
+		g.in.contested, g.peak, g.lifted = false, 0, g.now
+	}
+	g.peak = max(g.peak, rate)
+	var first *release
+	for _, f := range files {
+		if releases > 1 && f.wants() && (first == nil || f.release.left < first.left) && g.behind(f) {
+			first = f.release
+		}
+	}
+	g.in.adjust(first.tag(), first != nil, len(g.neighbours), rate, g.peak)
+	if first != nil {
+		g.firstLeft = first.left
+	}
+}
+
+// behind reports whether a sound neighbour has many pieces of a file that the node lacks.
+func (g *sharing) behind(f *file) bool {
+	return !g.paused(f) && slices.ContainsFunc(f.views, func(v *view) bool {
+		return g.supplies(v) && v.has.DifferenceCardinality(f.held) >= wellAhead
+	})
+}
+
+// paused reports whether the coordinator has paused a wanted file's release.
+func (g *sharing) paused(f *file) bool { return g.now.Before(f.release.pausedUntil) }
+
+// holdsRequest reports whether a wanted file must leave the downlink to a shorter release. It keeps one supplier unless it is paused.
+func (g *sharing) holdsRequest(f *file) bool {
+	if !g.in.limits(f.release.tag()) || f.release.left <= g.firstLeft {
+		return g.paused(f)
+	}
+	suppliers := 0
+	for _, n := range g.neighbours {
+		if n.supplying() && !g.stuck(n) && n.requests[len(n.requests)-1].file.release.tag() != g.in.first {
+			suppliers++
+		}
+	}
+	return g.paused(f) || suppliers >= max(g.in.others, 1)
+}
