@@ -44,7 +44,7 @@ type route struct {
 	heard time.Time
 	// loose is set once the node may also take pieces from its mates; see reviewRoute.
 	loose bool
-	// wide is set once one connection to a parent has fallen well behind, as it does when a core is the limit. Only then are more
+	// wide is set while one connection to a parent has fallen well behind, as it does when a core is the limit. Only then are more
 	// used, since TCP shares a port by connections, and they would take from the parent's other child.
 	wide bool
 	// fresh are the pieces that the parents have announced, oldest first, until they are requested.
@@ -129,8 +129,9 @@ func (s *Swarm) cancelStripe(r *route, stripe int) {
 func (s *Swarm) leavePlan(r *release) {
 	s.cancel(func(q *request) bool { return q.ahead && q.route == r.route })
 	for _, f := range s.order {
-		if f.route() != nil && f.release == r && f.held != nil && s.Rack != "" { // It may be the only one in its rack to have some.
-			f.held.CopyFull(&f.entry.hoard.pieces)
+		if f.route() != nil && f.release == r && f.held != nil {
+			f.planned = f.held.Count()
+			f.held.CopyFull(&f.entry.hoard.pieces) // It may be the only one in its rack to have some.
 		}
 	}
 	r.route = nil
@@ -179,7 +180,7 @@ func (s *Swarm) followRoutes() {
 			}
 			return done
 		})
-		r.wide = r.wide || len(r.fresh) >= wellAhead
+		r.wide = len(r.fresh) >= wellAhead || (r.wide && len(r.fresh) > 0)
 		for _, a := range latest {
 			if a.file != nil && r.relays.has(a.piece) && !full.has(a.piece) {
 				s.askAhead(r, a.file, a.piece)
