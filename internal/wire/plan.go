@@ -51,8 +51,9 @@ type Trouble uint8
 const (
 	// StripeStopped says that the member is waiting for a stripe that has stopped.
 	StripeStopped Trouble = iota
-	// ExitLags says that the way out of the holder's rack is slower than the holder's port. The member goes on.
-	ExitLags
+	// SlowSource says that the top of the trees is slower than the links around it: the way out of the holder's rack lags, or
+	// the member's port is mostly idle. The member goes on.
+	SlowSource
 	// RackLags says that a link inside the holder's rack is slower than the holder's port. The member takes from all its mates.
 	RackLags
 	// LeftPlan says that the member has turned to the mesh.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -41,6 +42,21 @@ func TestNoPlaceInAPlanLetsASlowMachineHoldUpTheRest(t *testing.T) {
 	}
 }
 
+// The holder's child has every piece on offer from the start, so it cannot see that it lags.
+func TestTheFirstToAskCannotHoldUpAPlanWithASlowPort(t *testing.T) {
+	for name, racks := range map[string][]int{
+		"no racks": nil, "one rack": {12}, "the holder alone in its rack": {11, 1}, "a rack for each": slices.Repeat([]int{1}, 12),
+	} {
+		s := broadcast(3, 12, 16*MiB, sharded(2, 24*MiB))
+		s.InRacks(1, racks...)
+		s.Pulls[0].At -= 100 * time.Millisecond
+		s.Faults = []Fault{{Kind: Throttle, Victims: []int{0}, Rate: 2 * MiB, Delay: time.Second, For: time.Minute}}
+		t.Run(name, func(t *testing.T) {
+			wantTarget(t, Workload{Scenario: s, Target: Target{Ratio: 1.05, Slack: 6 * time.Second}})
+		})
+	}
+}
+
 func TestAPlanSendsEachPieceOnceThroughThinRackLinks(t *testing.T) {
 	s := broadcast(4, 48, Gigabit, sharded(2, 32*MiB), 6, 6, 6, 6, 6, 6, 6, 6)
 	for i := range s.Sites[0].Racks {
@@ -64,5 +80,61 @@ func TestPlansKeepThePromisesUnderRandomFaults(t *testing.T) {
 		if r := Run(s, nil); r.Err != nil {
 			t.Errorf("%v%v", s, r.Err)
 		}
+	}
+}
+
+// beside returns a broadcast of 16 s, into which a release of 2 s from node 12 comes. Some machines want each.
+func beside(large, small func(node int) bool) Scenario {
+	s := broadcast(5, 24, 16*MiB, sharded(4, 64*MiB), 12, 12)
+	s.Releases = append(s.Releases, sharded(1, 32*MiB))
+	s.Sites[0].Holders, s.Sites[0].Holds = 0, map[int][]int{23: {0}, 12: {1}}
+	pulls := s.Pulls
+	s.Pulls = nil
+	for _, p := range pulls {
+		if p.Node != 12 && large(p.Node) {
+			s.Pulls = append(s.Pulls, p)
+		}
+		if p.Node != 12 && small(p.Node) {
+			s.Pulls = append(s.Pulls, Pull{Node: p.Node, Release: 1, At: p.At + 3*time.Second, Urgent: true})
+		}
+	}
+	return s
+}
+
+func TestASmallReleaseGoesFirstOnPortsAndRackLinks(t *testing.T) {
+	all, even, odd := func(int) bool { return true }, func(n int) bool { return n%2 == 0 }, func(n int) bool { return n%2 == 1 }
+	for name, s := range map[string]Scenario{"the same ports": beside(all, all), "the same rack links": beside(even, odd)} {
+		f := Measure(s, nil)
+		if f.Err != nil {
+			t.Fatal(f.Err)
+		}
+		for _, p := range f.Pulls {
+			if limit := map[bool]time.Duration{true: 3200 * time.Millisecond, false: 21 * time.Second}[p.Urgent]; p.Wait > limit {
+				t.Fatalf("%s: a pull of %d MiB waited %v", name, p.pull.size/MiB, p.Wait)
+			}
+		}
+	}
+}
+
+func TestASmallReleaseThatIsSlowByItselfHoldsALargeOneUpOnlyBriefly(t *testing.T) {
+	s := beside(func(int) bool { return true }, func(int) bool { return true })
+	s.Sites[0].Ports = map[int]int64{12: MiB}
+	for _, p := range Measure(s, nil).Pulls {
+		if !p.Urgent && p.Wait > 24*time.Second {
+			t.Fatalf("the large release took %v, beside one that takes 32 s by itself", p.Wait)
+		}
+	}
+}
+
+func TestAHolderLeavesAReleaseToItsOtherHolder(t *testing.T) {
+	for _, over := range []time.Duration{time.Second / 10, 4 * time.Second} { // with a plan, and in the mesh
+		s := Cold(6, 18, 0, RealOrigin)
+		s.Sites[0].Link, s.Sites[0].Holds = 16*MiB, map[int][]int{16: {0, 1}, 17: {1}}
+		s.Releases, s.Pulls = [][]int64{sharded(4, 64*MiB), sharded(3, 64*MiB)}, s.Pulls[:16]
+		for node := 4; node < 16; node++ {
+			s.Pulls[node].Release = 1
+		}
+		s.Stagger(over)
+		wantTarget(t, Workload{Scenario: s, Target: broadcastTarget})
 	}
 }

@@ -405,11 +405,14 @@ func (s *Swarm) reviewRoute(release *release) {
 	case symptom == stopped:
 		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.StripeStopped})
 	case symptom == lagging && r.leading && imports:
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.ExitLags})
+		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.SlowSource})
 	case symptom == lagging && r.leading:
 		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.RackLags})
-		fallthrough
+		r.loose = true
+		s.invalidatePicks()
+	case symptom == idle && r.loose:
 	case symptom == idle && s.Rack != "":
+		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.SlowSource})
 		r.loose = true
 		s.invalidatePicks()
 	default:

@@ -27,6 +27,8 @@ const (
 	pausingFrom    = 128
 )
 
+const allStripes = 1<<wire.Stripes - 1
+
 type phase uint8
 
 const (
@@ -47,8 +49,8 @@ type broadcast struct {
 	places map[*availability.Member]*place
 	// closed is set once a member has finished. The mesh then has whole copies to serve newcomers from.
 	closed bool
-	// exitTried is set once the way out of the holder's rack has been changed.
-	exitTried bool
+	// topChanged is set by changeTop.
+	topChanged bool
 	// changed is set if the members or the holders have, since the trees were arranged.
 	changed  bool
 	arranged time.Time
@@ -76,7 +78,7 @@ type place struct {
 	// children has a bit for each stripe in which the member has any.
 	children uint8
 	// leading is as in wire.Plan. Probes is set if the member waits for whole pieces where it is a leaf, to see whether its port
-	// has time to spare. One below each holder does, and all do once the links between racks seem to be the limit.
+	// has time to spare. One below each holder does, and all do once the top of the trees has seemed slow.
 	leading, probes bool
 	// suspected is when the member was last asked to show that it is running.
 	suspected time.Time
@@ -258,19 +260,19 @@ func (b *broadcast) chooseHolders(load func(*availability.Member) int) {
 	}
 }
 
-// tryAnotherExit has other machines, and if possible another rack, carry the release out of the holder's rack. If that is no
-// faster, the limit is the link of the holder's rack. Otherwise the slow part now lags where it is, which ends the plan.
-func (b *broadcast) tryAnotherExit() {
-	if b.exitTried {
+// changeTop puts other machines, and if possible another rack, at the top of the trees. If that is no faster, the limit is the
+// holder or its rack's link. Otherwise the slow part now lags where it is, which ends the plan.
+func (b *broadcast) changeTop() {
+	if b.topChanged {
 		return
 	}
-	b.exitTried, b.changed = true, true
+	b.topChanged, b.changed = true, true
 	var dependent []int
 	for i, r := range b.racks {
 		if r.dependent() {
 			dependent = append(dependent, i)
-		} else if last := len(r.places) - 1; last > exporterPlace {
-			r.places[exporterPlace], r.places[last] = r.places[last], r.places[exporterPlace]
+		} else {
+			slices.Reverse(r.places)
 		}
 	}
 	if len(dependent) > 1 {
@@ -291,8 +293,8 @@ func (b *broadcast) rearrange(now time.Time) {
 	b.changed, b.arranged = false, now
 	var dependent [][]*place
 	for _, r := range b.racks {
-		for i, p := range r.places {
-			p.children, p.probes = 0, b.exitTried || (r.holder != nil && i == len(r.places)/2)
+		for _, p := range r.places {
+			p.children, p.probes = 0, b.topChanged
 		}
 		if r.holder == nil {
 			dependent = append(dependent, r.places)
@@ -308,12 +310,16 @@ func (b *broadcast) rearrange(now time.Time) {
 			parent.children |= 1 << stripe
 			p.leading = (len(dependent) > 0 || !local) && parent.Rack == r.holder.Rack
 		})
+		below := slices.Concat(racks...)[1:]
+		if i := slices.IndexFunc(below, func(p *place) bool { return p.children != allStripes }); i >= 0 {
+			below[i].probes = true
+		}
 		dependent = nil
 	}
 	for _, p := range b.members() {
 		next := assignment{parents: [...]wire.Addr{p.parents[0].Addr, p.parents[1].Addr}, leading: p.leading}
 		if p.probes {
-			next.probes = ^p.children & (1<<wire.Stripes - 1)
+			next.probes = allStripes &^ p.children
 		}
 		if next != p.told {
 			p.told = next

@@ -64,8 +64,8 @@ func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire
 		p.send(m.Addr, &wire.Plan{Release: complaint.Release})
 	case complaint.Trouble == wire.LeftPlan, complaint.Trouble == wire.RackLags && !b.farAhead(b.places[m]):
 		b.end()
-	case complaint.Trouble == wire.ExitLags:
-		b.tryAnotherExit()
+	case complaint.Trouble == wire.SlowSource:
+		b.changeTop()
 	case complaint.Trouble == wire.StripeStopped:
 		b.suspect(now, slices.Concat(b.places[m].ancestors(0), b.places[m].ancestors(1)))
 	}
