@@ -129,9 +129,8 @@ func (s *Swarm) cancelStripe(r *route, stripe int) {
 func (s *Swarm) leavePlan(r *release) {
 	s.cancel(func(q *request) bool { return q.ahead && q.route == r.route })
 	for _, f := range s.order {
-		if f.route() != nil && f.release == r && f.held != nil {
-			f.planned = f.held.Count()
-			f.held.CopyFull(&f.entry.hoard.pieces) // It may be the only one in its rack to have some.
+		if f.route() != nil && f.release == r && f.held != nil && s.Rack != "" { // It may be the only one in its rack to have some.
+			f.held.CopyFull(&f.entry.hoard.pieces)
 		}
 	}
 	r.route = nil
@@ -151,6 +150,7 @@ func (v *view) noteFresh(now time.Time, piece int) {
 		return
 	}
 	r.fresh, r.heard = append(r.fresh, announcement{v.file, piece, now}), now
+	r.watch.announced(now, piece)
 	for _, q := range v.neighbour.requests {
 		if q.ahead && q.file == v.file && q.piece == piece {
 			q.ahead, q.announced = false, now

@@ -49,9 +49,9 @@ type stripeWatch struct {
 	// flowing is set once that parent has shown a steady supply. Until then it may itself be waiting for the first piece.
 	flowing bool
 	depth   int
-	// gap is the mean time between pieces, over about so many gaps.
-	gap  time.Duration
-	gaps int
+	// arrivals is the time between the stripe's pieces, and supply that between the parent's announcements, the last of which was heard.
+	arrivals, supply meanGap
+	heard            time.Time
 	// lag is how long the last piece took from its announcement, and usualLag how long it might have. Slipped is when a
 	// longer lag was last accepted as usual.
 	lag, usualLag time.Duration
@@ -62,10 +62,30 @@ type stripeWatch struct {
 	sampled, counted time.Time
 }
 
+// meanGap is the mean of about the last gapSamples times between two events.
+type meanGap struct {
+	mean    time.Duration
+	samples int
+}
+
+func (m *meanGap) add(gap time.Duration) {
+	m.samples = min(m.samples+1, gapSamples)
+	m.mean += (gap - m.mean) / time.Duration(m.samples)
+}
+
+// announced is called when a parent announces a piece.
+func (w *routeWatch) announced(now time.Time, piece int) {
+	s := &w.stripes[wire.StripeOf(piece)]
+	if gap := now.Sub(s.heard); !s.heard.IsZero() && (w.gap() == 0 || gap < w.patience()) {
+		s.supply.add(gap)
+	}
+	s.heard = now
+}
+
 // restart is called when a stripe gets a new parent.
 func (w *routeWatch) restart(now time.Time, stripe, depth int) {
 	s := &w.stripes[stripe]
-	*s = stripeWatch{moved: now, depth: depth, gap: s.gap, gaps: s.gaps, open: s.open, sampled: now, counted: now}
+	*s = stripeWatch{moved: now, depth: depth, arrivals: s.arrivals, supply: s.supply, open: s.open, sampled: now, counted: now}
 	w.since = time.Time{}
 }
 
@@ -84,8 +104,7 @@ func (w *routeWatch) arrived(now time.Time, piece int, announced time.Time, stea
 	s := &w.stripes[wire.StripeOf(piece)]
 	gap := now.Sub(s.moved)
 	if s.flowing && (w.gap() == 0 || gap < w.patience()) {
-		s.gaps = min(s.gaps+1, gapSamples)
-		s.gap += (gap - s.gap) / time.Duration(s.gaps)
+		s.arrivals.add(gap)
 	}
 	if !announced.IsZero() {
 		s.lag = now.Sub(announced)
@@ -96,8 +115,8 @@ func (w *routeWatch) arrived(now time.Time, piece int, announced time.Time, stea
 
 // gap returns the usual time between two pieces of a stripe, or zero while too few have come.
 func (w *routeWatch) gap() time.Duration {
-	if a, b := w.stripes[0], w.stripes[1]; a.gaps+b.gaps >= gapSamples/2 {
-		return max(a.gap, b.gap)
+	if a, b := w.stripes[0].arrivals, w.stripes[1].arrivals; a.samples+b.samples >= gapSamples/2 {
+		return max(a.mean, b.mean)
 	}
 	return 0
 }
@@ -146,12 +165,13 @@ func (w *routeWatch) stalled(now time.Time, s *stripeWatch) bool {
 
 // lags forgives one delay. The mesh could not make that up either, and the link may be as fast as ever.
 func (w *routeWatch) lags(now time.Time, s, other *stripeWatch) bool {
-	allowed := w.patience() / 2
-	if s.lag < allowed { // The link has made up for any delay.
+	allowed := max(leastPatience, patientPieces*s.supply.mean) / 2 // The arrivals are as slow as the link that is in doubt.
+	if s.lag < allowed {                                           // The link has made up for any delay.
 		s.slipped = time.Time{}
 	}
-	if w.gap() == 0 || s.lag-s.usualLag <= allowed {
-		return min(s.gaps, other.gaps) == gapSamples && s.gap > lateFactor*other.gap
+	if s.supply.samples < gapSamples/4 || s.lag-s.usualLag <= allowed {
+		own, others := s.arrivals, other.arrivals
+		return min(own.samples, others.samples) == gapSamples && own.mean > lateFactor*others.mean
 	}
 	again := now.Sub(s.slipped).Seconds()*lagRate < allowed.Seconds()
 	s.usualLag, s.slipped = s.lag, now

@@ -19,21 +19,19 @@ type slots struct {
 // matters the less the more pieces there are. The sum of the two losses is least at about half the square root of the
 // number of pieces. A node that holds only a few starts with fewer, so that a release's first pieces spread quickly.
 func (t *slots) updateSlots(files []*file) {
-	var pieces, held, planned float64
+	var pieces, held float64
 	cold := false
 	for _, f := range files {
 		if len(f.views) > 0 && f.held != nil {
 			pieces += float64(f.key.Size) / float64(f.layout.PieceLength)
 			held += float64(f.held.Count())
-			planned += float64(min(f.planned, f.held.Count()))
 			cold = cold || (f.unchained && f.wants() && !f.held.All())
 		}
 	}
-	pieces -= planned
 	if cold { // Ports are faster than the origin, so the swarm can catch up, and only the pieces that are left count.
-		pieces = max(pieces+planned-held, 0)
+		pieces = max(pieces-held, 0)
 	}
-	t.count = min(max(math.Sqrt(pieces)/2, minSlots), witnesses+(held-planned)/piecesPerSlot, maxSlots)
+	t.count = min(max(math.Sqrt(pieces)/2, minSlots), witnesses+held/piecesPerSlot, maxSlots)
 }
 
 // hasUploadRoom reports whether the uplink can take one more upload.

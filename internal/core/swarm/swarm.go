@@ -120,8 +120,6 @@ type file struct {
 	unchained bool
 
 	held *bitset.BitSet // nil until loaded
-	// planned is how many pieces were held when the file left a plan. The neighbours had much the same ones.
-	planned uint
 	// arriving are the pieces that the host is passing on as they come.
 	arriving bitset.BitSet
 	// asked are the pieces with a request that has not been cancelled.

@@ -139,7 +139,7 @@ func (b *broadcast) underWay() bool {
 func (b *broadcast) farAhead(p *place) bool {
 	_, own := b.pieces(p)
 	_, theirs := b.pieces(b.pacer())
-	return 2*own > 3*theirs
+	return own > 3*theirs/2+2*minPieces
 }
 
 func (r *rack) dependent() bool { return r.holder == nil || r.holder.Rack != r.name }
