@@ -56,6 +56,8 @@ type stripeWatch struct {
 	// longer lag was last accepted as usual.
 	lag, usualLag time.Duration
 	slipped       time.Time
+	// kept is the mean of the arrivals when the stripe last stopped or got a new parent, or zero.
+	kept time.Duration
 	// open counts the requests to parents. Idle is for how long there has been none, from sampled until counted.
 	open             int
 	idle             time.Duration
@@ -78,6 +80,8 @@ func (w *routeWatch) announced(now time.Time, piece int) {
 	s := &w.stripes[wire.StripeOf(piece)]
 	if gap := now.Sub(s.heard); !s.heard.IsZero() && (w.gap() == 0 || gap < w.patience()) {
 		s.supply.add(gap)
+	} else if !s.heard.IsZero() {
+		s.keepPace()
 	}
 	s.heard = now
 }
@@ -86,7 +90,14 @@ func (w *routeWatch) announced(now time.Time, piece int) {
 func (w *routeWatch) restart(now time.Time, stripe, depth int) {
 	s := &w.stripes[stripe]
 	*s = stripeWatch{moved: now, depth: depth, arrivals: s.arrivals, supply: s.supply, open: s.open, sampled: now, counted: now}
+	s.keepPace()
 	w.since = time.Time{}
+}
+
+func (s *stripeWatch) keepPace() {
+	if s.arrivals.samples >= gapSamples/2 {
+		s.kept = s.arrivals.mean
+	}
 }
 
 // count takes a change in the number of open requests for the stripe of a piece.
@@ -163,7 +174,8 @@ func (w *routeWatch) stalled(now time.Time, s *stripeWatch) bool {
 	return now.Sub(s.moved) > allowed
 }
 
-// lags forgives one delay. The mesh could not make that up either, and the link may be as fast as ever.
+// lags forgives one delay. The mesh could not make that up either, and the link may be as fast as ever. It also forgives a stripe
+// that has kept its pace since it stopped, because a parent that is catching up announces faster than any link can follow.
 func (w *routeWatch) lags(now time.Time, s, other *stripeWatch) bool {
 	allowed := max(leastPatience, patientPieces*s.supply.mean) / 2 // The arrivals are as slow as the link that is in doubt.
 	if s.lag < allowed {                                           // The link has made up for any delay.
@@ -175,7 +187,7 @@ func (w *routeWatch) lags(now time.Time, s, other *stripeWatch) bool {
 	}
 	again := now.Sub(s.slipped).Seconds()*lagRate < allowed.Seconds()
 	s.usualLag, s.slipped = s.lag, now
-	return again
+	return again && s.arrivals.mean > s.kept*5/4
 }
 
 // oftenIdle ends a sample that is long enough, and reports whether a stripe had no request open for two thirds of it. A stripe
