@@ -72,8 +72,6 @@ type Request struct {
 	Usual int64 `cbor:"6,keyasint,omitzero"`
 	// Release is a part of Want.Release, by which a holder shares out its uplink.
 	Release uint32 `cbor:"7,keyasint,omitzero"`
-	// Left is how many bytes the sender lacks of that release.
-	Left int64 `cbor:"10,keyasint,omitzero"`
 	// Planned says that a Plan makes the receiver the sender's parent for this piece, so the request needs no upload slot. If
 	// the receiver is still waiting for the piece, it answers once the piece comes.
 	Planned bool `cbor:"8,keyasint,omitzero"`

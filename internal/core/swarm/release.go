@@ -30,14 +30,6 @@ func (r *release) tag() uint32 {
 	return uint32(r.number)
 }
 
-// lacks returns left, or zero if the release is nil.
-func (r *release) lacks() int64 {
-	if r == nil {
-		return 0
-	}
-	return r.left
-}
-
 // releaseOf returns the release with a number, or nil for zero.
 func (s *Swarm) releaseOf(number uint64) *release {
 	if number != 0 && s.releases[number] == nil {

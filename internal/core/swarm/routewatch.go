@@ -197,7 +197,7 @@ func (w *routeWatch) oftenIdle(now time.Time, stripe int) bool {
 	s := &w.stripes[stripe]
 	length, idle := now.Sub(s.sampled), s.idle
 	steady := s.flowing && w.gap() > 0 && w.since.IsZero()
-	if steady && length < 2*w.patience() {
+	if steady && length < max(2*leastPatience, w.patience()) {
 		return false
 	}
 	s.sampled, s.idle = now, 0

@@ -76,6 +76,9 @@ func (s *Swarm) Pause(m *wire.Pause) {
 // before reports whether one neighbour's release goes before another's on the uplink. Askers differ in what they have left, so
 // the first keeps its place unless another has much less.
 func (g *sharing) before(a, b *neighbour) bool {
+	if a.release == b.release {
+		return false
+	}
 	if spared := slices.Contains(g.spared, a.release); spared != slices.Contains(g.spared, b.release) {
 		return !spared
 	}
@@ -85,7 +88,17 @@ func (g *sharing) before(a, b *neighbour) bool {
 		}
 		return 1
 	}
-	return float64(a.left)*margin(a) < float64(b.left)*margin(b)
+	return float64(a.left())*margin(a) < float64(b.left())*margin(b)
+}
+
+// left returns about how many bytes the neighbour lacks of the release that it last asked for.
+func (n *neighbour) left() (bytes int64) {
+	for _, v := range n.views {
+		if f := v.file; v.wants && (f.askedFor == 0 || f.askedFor == n.release) {
+			bytes += int64(v.has.Len()-v.has.Count()) * f.layout.PieceLength
+		}
+	}
+	return bytes
 }
 
 // reviewUplink finds the first of the releases that neighbours are taking. One that they can also get elsewhere does not count,

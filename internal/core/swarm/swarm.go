@@ -5,7 +5,10 @@
 // bitfields (view.go). A node that gains a piece announces it to the neighbours that lack it (news.go). One of them
 // picks it (picker.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go, slots.go).
 // Each node judges its own uplink (uplink.go), and times its suppliers (downlink.go). Pieces from other sites come only
-// under a lease (import.go), and those from other racks only through a few gateways (rack.go, export.go, holder.go, near.go).
+// under a lease (import.go), and those from other racks only through a few gateways (rack.go, export.go, holder.go, hoard.go, near.go).
+//
+// A warm release may instead follow the coordinator's plan (route.go, relay.go, routewatch.go). share.go says which release
+// goes first on the node's port.
 //
 // When something goes wrong, a slow transfer is moved to another neighbour (late.go), a peer that sends wrong data is
 // banned (offence.go), one that sends nothing is reported to the coordinator (suspect.go), and a file with the wrong
@@ -114,6 +117,8 @@ type file struct {
 	news    bool      // a piece has been gained since the neighbours were told
 	// requested is when a neighbour last asked for a piece, or the file was loaded.
 	requested time.Time
+	// askedFor is the release that the last such request named, or zero.
+	askedFor uint32
 	// unchained is set once the node may hold a piece that came without the state of the whole-file SHA-256 at its
 	// start. Such a piece cannot be added to that hash until all the earlier pieces are here. So the node then
 	// downloads mostly in order, or it would have to read the whole file again at the end.
@@ -201,9 +206,6 @@ func (s *Swarm) Want(key source.Key, want wire.Want) {
 	f.release = s.releaseOf(want.Release)
 	if f.wants() != before {
 		s.setWaitsAside(f)
-		if f.wants() { // The next tick counts exactly.
-			f.release.left += key.Size
-		}
 		s.wants++
 		f.began, f.place = s.now, s.wants
 		s.announce(f)

@@ -266,6 +266,10 @@ func (b *broadcast) changeTop() {
 	if b.topChanged {
 		return
 	}
+	if !slices.ContainsFunc(b.racks, (*rack).dependent) { // No link between racks needs the plan.
+		b.end()
+		return
+	}
 	b.topChanged, b.changed = true, true
 	var dependent []int
 	for i, r := range b.racks {
