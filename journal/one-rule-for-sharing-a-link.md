@@ -20,7 +20,7 @@ for reasons of its own. Where only racks are shared, their links may have room f
 
 ## Results
 
-SHARES
+See the table in the next revision of this entry.
 
 ## Options that I did not build
 

@@ -51,7 +51,7 @@ Where the 5.9 s went: 0.2 s until the holder's rack had an asker and its first p
 
 ## Results
 
-RESULTS
+See the table in the next revision of this entry.
 
 ## Wrong guesses
 
