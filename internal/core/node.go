@@ -325,15 +325,8 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.revoke(msg.ID)
 	case *wire.Receipt:
 		n.hearReceipt(msg)
-	case *wire.Introduce:
-		n.swarm.Meet(msg)
-	case *wire.Pause:
-		n.swarm.Pause(msg)
-	case *wire.Spare:
-		n.swarm.Spare(msg)
-	case *wire.Plan:
-		n.swarm.Follow(msg)
-		n.reporter.urgent = n.reporter.urgent || msg.Confirm
+	case *wire.Introduce, *wire.Plan, *wire.Pause, *wire.Spare:
+		n.directSwarm(msg)
 	case *wire.Prove:
 		n.EnsureOpen(msg.Key)
 	case *wire.Help:
@@ -384,6 +377,21 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		}
 	case *wire.Command, *wire.CommandResult, *wire.MachineList, *wire.Holdups:
 		tell(n.cfg.Operations, msg)
+	}
+}
+
+// directSwarm handles what the coordinator says about trading with peers.
+func (n *Node) directSwarm(msg wire.Message) {
+	switch msg := msg.(type) {
+	case *wire.Introduce:
+		n.swarm.Meet(msg)
+	case *wire.Plan:
+		n.swarm.Follow(msg)
+		n.reporter.urgent = n.reporter.urgent || msg.Confirm
+	case *wire.Pause:
+		n.swarm.Pause(msg)
+	case *wire.Spare:
+		n.swarm.Spare(msg)
 	}
 }
 
