@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -137,5 +139,58 @@ func TestTheSharesOfAPublisherThatDiesAreLetGo(t *testing.T) {
 		f.agree(site, site[:4]...)
 		time.Sleep(3 * proposalLife)
 		f.wantCopies(site, files, 0)
+	})
+}
+
+func TestPartsThatArePublishedAgainRestoreAShareThatHasLostBothKeepers(t *testing.T) {
+	t.Parallel()
+	onSite(t, 8, func(f *fleet, site []*machine) {
+		files := largeShards(3)
+		f.publishLarge(site[5:], files)
+		lost := keeping(site, files[1])
+		f.wipe(lost...)
+		f.start(lost...)
+		f.agree(site, site...)
+		if warnings := site[0].warnings(); !slices.ContainsFunc(warnings, func(w string) bool { return strings.Contains(w, "whole copy of team/policy@v2") }) {
+			f.t.Errorf("the warnings are %q", warnings)
+		}
+		f.publishLarge(site[5:], files)
+		time.Sleep(time.Minute)
+		f.wantCopies(site, files, 2)
+	})
+}
+
+func TestEveryShareIsInTwoRacks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 8)
+		for i, m := range site {
+			m.config.Rack, m.config.Spot = fmt.Sprint(min(i/5, 1)), i == 7
+		}
+		f.boot(site...)
+		files := largeShards(4)
+		f.publishLarge(site[4:], files)
+		f.wantCopies(site[:7], files, 2)
+		for _, file := range files {
+			if pair := keeping(site, file); pair[0].config.Rack == pair[1].config.Rack {
+				t.Errorf("%s is on %v, in one rack", file.Path, addrsOf(pair))
+			}
+		}
+	})
+}
+
+func TestTheSharesOfPartsInAnotherSiteAreKeptWherePartOneIs(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		here, there := f.addSite("here", 3), f.addSite("there", 3)
+		f.boot(here...)
+		f.boot(there...)
+		files := largeShards(2)
+		f.publishLarge([]*machine{there[1], here[1]}, files)
+		time.Sleep(time.Minute)
+		f.wantCopies(there, files, 2)
+		f.wantCopies(here, files, 0)
 	})
 }
