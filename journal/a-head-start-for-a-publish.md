@@ -74,3 +74,5 @@ takes the last second. Equal shards go through each stage together, so the stage
 row has five such waves, and should have suited it. Even there the keeper had written under 0.1 GiB after 6.8 s, when the hashing was nearly over. I did not find
 out why; the publisher's two threads were busy throughout. So this counts against that code, and the idea may still pay for a terabyte.
 The second copy is still made while the originals are compared.
+
+[Drafts](drafts.md) later did better, by sending pieces before their file is hashed.

@@ -1,0 +1,57 @@
+# Drafts: pieces before their file has a name
+
+2027-01-10
+
+A training step went through three stages in a row. For 3 GiB with 2% changed, on one machine of 32 threads:
+
+| Stage | From, s | To, s | Limit |
+|---|---|---|---|
+| The trainer stores and hashes | 0 | 0.55 | CPU |
+| The keeper fetches, and the tag is bound | 0.55 | 1.3 | CPU, on about 20 threads |
+| The follower fetches | 1.3 | 1.95 | The same |
+
+On separate machines, each would sit idle for two of the three. With slow links the workers waited for two whole copies. [An earlier head start](a-head-start-for-a-publish.md) had lost.
+
+## Why not file by file
+
+That head start announced each file once it was stored. But equal shards are hashed together, so all end together, and a release of one file gains nothing. The cause is that a swarm meets under the file's SHA-256, which is the last thing to be known.
+
+| Option | Why, or why not |
+|---|---|
+| Hash fewer files at once, so that the first end early | A shard of 5 GB needs 4 s of one core before anything moves, and the right number depends on the disk. |
+| A channel of its own from the trainer to each receiver | The quickest prototype did that. It would need its own relays, racks, deltas and faults. |
+| A random key, sealed, and then linked to the real key as a twin | Needs no new operation in the store. But a sealed file has an identifier and so a door, a slow receiver is left with part of a key that nobody serves, and linking costs a read. |
+| **A random key that is never sealed, and is renamed** | The swarm, the deltas and the room need no change. |
+
+Once the trainer has the digest, every machine renames what it has, whole or not, and goes on under the real key. So there is one path for the quick and the slow. The table of hashed pieces passes along in memory, so nothing is hashed twice.
+A wrong key would cost only time, since the file is still sealed against its SHA-256. The trainer serves from the import's temporary file, so the import itself hardly changed.
+
+Followers learn of a draft by a long poll of the coordinator. The table of names would have told them too, but it keeps every record for good, and needs the voters.
+
+Three rules keep a guess from doing harm. A machine takes nothing unless all its files fit. A follower takes nothing while it lacks the latest tag, since the draft would compete with that. And the trainer offers no file whose middle
+matches a stored one of its size, or an unchanged release would make every follower evict for it.
+
+## Slow links
+
+This is the case that lost before: 48 MiB of random bytes, ten watchers, and `--upload-rate 10MiB` on every machine. One copy takes 4.8 s. Seconds until the last worker had the step, and in brackets until `publish` ended:
+
+| Build | Step 1 | 2 | 3 |
+|---|---|---|---|
+| 53a59376 | 9.8 (5.2) | 9.7 (5.1) | 9.7 (5.0) |
+| Drafts | 5.6 (5.5) | 5.4 (5.3) | 5.3 (5.2) |
+
+I had feared that the workers would again take the trainer's uplink from the keeper, and had planned to give the keeper priority. It was not needed, presumably because a lone holder sends each piece once, and the keeper gets it from a worker. I do not know why the earlier attempt behaved otherwise.
+
+## Fast links, and a regression
+
+RESULTS
+
+## A door that was open already
+
+The first test that pulled an unbound publish by its identifier succeeded. Drafts were not the cause. A keeper fetched its copy as an ordinary pull, which saves the list of files, and a list is all that a pull by identifier needs.
+So a publish that had failed could be pulled from its keeper. The keeper now saves the list when it promises to keep a bound tag.
+
+## Not done
+
+- Only the trainer's site takes a draft. Another site would have to rename pieces that its leases and its budget know by key.
+- Files under 4 MiB, and all but the 256 largest, come afterwards.
