@@ -44,7 +44,7 @@ type route struct {
 	heard time.Time
 	// loose is set once the node may also take pieces from its mates; see reviewRoute.
 	loose bool
-	// wide is set once one connection to a parent has fallen well behind, as it does when a core is the limit. Only then are more
+	// wide is set while one connection to a parent has fallen well behind, as it does when a core is the limit. Only then are more
 	// used, since TCP shares a port by connections, and they would take from the parent's other child.
 	wide bool
 	// fresh are the pieces that the parents have announced, oldest first, until they are requested.
@@ -150,6 +150,7 @@ func (v *view) noteFresh(now time.Time, piece int) {
 		return
 	}
 	r.fresh, r.heard = append(r.fresh, announcement{v.file, piece, now}), now
+	r.watch.announced(now, piece)
 	for _, q := range v.neighbour.requests {
 		if q.ahead && q.file == v.file && q.piece == piece {
 			q.ahead, q.announced = false, now
@@ -164,6 +165,9 @@ func (s *Swarm) followRoutes() {
 		n.tellFollowed(followed(planned, n))
 	}
 	for _, release := range planned {
+		if s.now.Before(release.pausedUntil) {
+			continue
+		}
 		r := release.route
 		var full stripeSet
 		var latest [wire.Stripes]announcement
@@ -176,7 +180,7 @@ func (s *Swarm) followRoutes() {
 			}
 			return done
 		})
-		r.wide = r.wide || len(r.fresh) >= wellAhead
+		r.wide = len(r.fresh) >= wellAhead || (r.wide && len(r.fresh) > 0)
 		for _, a := range latest {
 			if a.file != nil && r.relays.has(a.piece) && !full.has(a.piece) {
 				s.askAhead(r, a.file, a.piece)
@@ -377,6 +381,12 @@ func (s *Swarm) reviewRoutes() {
 // between them. The route is then loose.
 func (s *Swarm) reviewRoute(release *release) {
 	r := release.route
+	if s.now.Sub(release.pausedUntil) < leastPatience { // The others' pauses end a little sooner or later.
+		for stripe := range r.watch.stripes {
+			r.watch.restart(s.now, stripe, r.watch.stripes[stripe].depth)
+		}
+		return
+	}
 	var lacked stripeSet
 	for _, f := range s.order {
 		if f.route() == r && f.held != nil {
@@ -395,11 +405,14 @@ func (s *Swarm) reviewRoute(release *release) {
 	case symptom == stopped:
 		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.StripeStopped})
 	case symptom == lagging && r.leading && imports:
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.ExitLags})
+		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.SlowSource})
 	case symptom == lagging && r.leading:
 		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.RackLags})
-		fallthrough
+		r.loose = true
+		s.invalidatePicks()
+	case symptom == idle && r.loose:
 	case symptom == idle && s.Rack != "":
+		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.SlowSource})
 		r.loose = true
 		s.invalidatePicks()
 	default:

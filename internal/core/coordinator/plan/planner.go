@@ -52,6 +52,11 @@ func (p *Planner) add(release uint64) *broadcast {
 	return b
 }
 
+// Running reports whether a release follows a plan.
+func (p *Planner) Running(release uint64) bool {
+	return p.byRelease[release] != nil && p.byRelease[release].phase == running
+}
+
 // Failing takes a member's complaint. If an earlier coordinator made the plan, the member is told that it has ended.
 func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire.PlanFailing) {
 	switch b := p.byRelease[complaint.Release]; {
@@ -59,8 +64,8 @@ func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire
 		p.send(m.Addr, &wire.Plan{Release: complaint.Release})
 	case complaint.Trouble == wire.LeftPlan, complaint.Trouble == wire.RackLags && !b.farAhead(b.places[m]):
 		b.end()
-	case complaint.Trouble == wire.ExitLags:
-		b.tryAnotherExit()
+	case complaint.Trouble == wire.SlowSource:
+		b.changeTop()
 	case complaint.Trouble == wire.StripeStopped:
 		b.suspect(now, slices.Concat(b.places[m].ancestors(0), b.places[m].ancestors(1)))
 	}
