@@ -24,6 +24,9 @@ what it expects. If it wins, the publisher avoids the loser. Either lasts 30 min
 
 A challenger can win unfairly, by copying from the keeper what that had already. So a keeper counts as beaten only if it was over a second from its end.
 
+The first version could confirm a release on one machine. With two keepers to recruit, one slow and one that failed, the challenger took the failed one's place and then won the slow one's too. A later test found that.
+A trial now ends whenever the chosen machines change, since the challenger's rack was picked for those as well.
+
 The loser is told before the tag is bound, and stops at once. Otherwise it would finish as a third keeper, and trimming, which ranks by a hash, might remove the fast one.
 
 With the port at 14 Mbit/s, the slow machine now keeps at most two of twelve steps. In the simulated site, where one machine needs a minute and the other a second, the slow one is asked once in 24 steps, and no step takes over 5 s.

@@ -44,7 +44,9 @@ I had feared that the workers would again take the trainer's uplink from the kee
 
 ## Fast links, and a regression
 
-RESULTS
+With drafts, a step on 32 idle threads took 3.2 to 3.8 s in two runs of three, and 1.7 to 2.1 s in the third. It had taken 1.9 s. Each receiver used four cores. A log of each node's links showed a follower with 28 links to the trainer, of which one had a request.
+A lone holder gives unsent pieces on one link only to a peer that has not proven its uplink, while another peer is taking them. Deltas are 3% of the bytes, and never prove an uplink. One receiver at a time had never met that rule.
+A receiver of deltas now says that it is proven. A new link also gets that verdict at once, in place of at the next tick; three noisy runs could not show that this second change gains anything.
 
 ## A door that was open already
 

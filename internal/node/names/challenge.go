@@ -95,6 +95,8 @@ func (g gauge) with(r reading) gauge {
 // trial is a challenger that copies beside a slow keeper. A publish has at most one at a time, and one in all for each keeper of a share.
 type trial struct {
 	keeper, challenger wire.Keeper
+	// chosen are the recruiter's nodes as the trial began. The challenger is none of them, and is known to go only with those.
+	chosen []wire.Keeper
 	// pace is the keeper's from before the trial. Passed is set once the challenger has been seen to be faster.
 	pace   float64
 	passed bool
@@ -121,7 +123,7 @@ func (r *recruiter) challenge(ctx context.Context) {
 		}
 		r.challenged[node.Addr] = true
 		if other, found := r.findChallenger(ctx, node); found {
-			r.trial, r.asked[other.Addr] = &trial{keeper: node, challenger: other, pace: g.pace()}, other
+			r.trial, r.asked[other.Addr] = &trial{keeper: node, challenger: other, chosen: slices.Clone(r.chosen), pace: g.pace()}, other
 			r.steps[other.Addr] = r.describeCopy(other.Addr)
 			return
 		}
@@ -157,11 +159,11 @@ func (r *recruiter) findChallenger(ctx context.Context, keeper wire.Keeper) (_ w
 // judge renews the challenger's copy, and ends the trial if it has an outcome.
 func (r *recruiter) judge(ctx context.Context) {
 	t := r.trial
-	place := slices.IndexFunc(r.chosen, func(node wire.Keeper) bool { return node.Addr == t.keeper.Addr })
-	if place < 0 { // The keeper has failed. The challenger may have been chosen in its place.
-		r.endTrial()
+	if !slices.EqualFunc(r.chosen, t.chosen, func(a, b wire.Keeper) bool { return a.Addr == b.Addr }) {
+		r.endTrial() // One has failed, and the challenger or a machine of its rack may have taken that place.
 		return
 	}
+	place := slices.IndexFunc(r.chosen, func(node wire.Keeper) bool { return node.Addr == t.keeper.Addr })
 	whole, err := r.renew(ctx, t.challenger)
 	switch g := r.gauges[t.challenger.Addr]; {
 	case whole:

@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -100,6 +101,32 @@ func TestNoChallengerBringsBothCopiesIntoOneRack(t *testing.T) {
 		f.boot(site...)
 		if keeper, _ := f.publishStep(site[0], 1); keeper != site[2].config.Self {
 			t.Errorf("the second copy is on %s", keeper)
+		}
+	})
+}
+
+func TestAChallengerThatReplacesTheOtherKeeperCountsOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 4)
+		publisher, slow, failing, fast := site[3], site[0], site[1], site[2]
+		publisher.config.Spot = true
+		var running, begun, fastCopies atomic.Int64
+		slow.copyIn(40*time.Second, &running, &begun)
+		fast.copyIn(2*time.Second, &running, &fastCopies)
+		set(failing, &failing.secure, func(ctx context.Context, _ []source.Entry, moved func()) error {
+			failing.held.Store(stepSize)
+			for fastCopies.Load() == 0 && pause(ctx, 100*time.Millisecond, nil) {
+				moved()
+			}
+			return errors.New("the disk has failed")
+		})
+		f.boot(site...)
+		file := source.Entry{Path: "w", Key: source.Key{Kind: source.SHA256, Size: stepSize}, Root: manifest.Hash{1}}
+		outcome, err := publisher.Publish(t.Context(), target, manifest.FileID(stepSize, file.Key.Digest, file.Root), []source.Entry{file}, ignore)
+		if err != nil || len(outcome.Keepers) != 2 || len(keeping(site, file)) != 2 {
+			t.Errorf("the publish ended with %v, and the keepers %v", err, outcome.Keepers)
 		}
 	})
 }
