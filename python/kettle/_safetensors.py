@@ -2,6 +2,7 @@
 
 import json
 import math
+import operator
 import struct
 from collections.abc import Generator
 from dataclasses import dataclass
@@ -66,17 +67,17 @@ class Tensor:
         """Return a slice of a whole tensor."""
         if choice is ...:
             return self
-        match choice:
-            case (int(dim), int(start), int(stop)) if (
-                -len(self.shape) <= dim < len(self.shape)
-                and 0 <= start <= stop <= self.shape[dim]
-            ):
-                dim %= len(self.shape)
-            case _:
-                raise ValueError(
-                    f"select gave {choice!r} for {self.name}, whose shape is "
-                    f"{self.shape}; give None, ... or (dim, start, stop)"
-                )
+        try:
+            dim, start, stop = map(operator.index, choice or ())
+            fits = 0 <= start <= stop <= self.shape[dim]
+        except (TypeError, ValueError, IndexError):
+            fits = False
+        if not fits:
+            raise ValueError(
+                f"select gave {choice!r} for {self.name}, whose shape is "
+                f"{self.shape}; give None, ... or (dim, start, stop)"
+            )
+        dim %= len(self.shape)
         step = math.prod(self.shape[dim + 1 :]) * TYPES[self.dtype].size
         length, stride = (stop - start) * step, self.shape[dim] * step
         rows = math.prod(self.shape[:dim])

@@ -74,7 +74,7 @@ with kettle.open(target, timeout=60) as release:
 
     for dim in 0, 1, -1:
         for start, stop in (0, 40), (7, 8), (13, 39), (5, 5):
-            choice = {"cube": (dim, start, stop)}
+            choice: Any = {"cube": (dim, start, numpy.int64(stop))}
             [(_, got)] = release.tensors(lambda n, _, c=choice: c.get(n), "pt")  # type: ignore[misc]
             assert same(got, model["cube"].narrow(dim, start, stop - start)), choice
     bad: Any

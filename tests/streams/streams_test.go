@@ -187,3 +187,14 @@ func TestAStreamLosesAccessWithinAMinute(t *testing.T) {
 	time.Sleep(time.Minute)
 	finish(3, fromDisk, fromHolder)
 }
+
+func TestAnOrdinaryUserStreams(t *testing.T) {
+	s := newSite(t, 1, nil)
+	n, user := s.join(noDisk...), s.User(61001)
+	for _, folder := range []string{"../../python", "."} {
+		s.Must(os.CopyFS(user.Home, os.DirFS(folder)))
+	}
+	s.Must(os.CopyFS(filepath.Join(user.Home, "model"), os.DirFS(s.folder)))
+	user.With("KETTLE_DATA="+n.Data, "PATH="+filepath.Dir(n.Command("kettle").Path), "PYTHONDONTWRITEBYTECODE=1").
+		Run(0, s.python, "load.py", model, "model", "--rank", "1/2")
+}
