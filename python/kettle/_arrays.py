@@ -4,7 +4,7 @@ import ctypes
 import os
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, NamedTuple
 
 from kettle._safetensors import TYPES
 
@@ -25,11 +25,53 @@ def is_distributed(value: Any) -> bool:
     return hasattr(value, "full_tensor")
 
 
-def place(value: Any) -> object:
-    """Return something that is equal for tensors which are tied."""
-    if is_torch(value):
-        return value.device, value.data_ptr(), value.shape, value.stride()
-    return id(value)
+class Place(NamedTuple):
+    """Where a value's elements are. It is equal for tensors which are tied."""
+
+    device: str
+    address: int
+    item_size: int
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+    """In bytes. Those of numpy may be negative."""
+
+    def span(self) -> tuple[int, int]:
+        """Return the first address that a value with any elements uses, and the end."""
+        reach = [(n - 1) * s for n, s in zip(self.shape, self.strides, strict=True)]
+        start = self.address + sum(r for r in reach if r < 0)
+        return start, start + sum(map(abs, reach)) + self.item_size
+
+    def may_repeat(self) -> bool:
+        """Say whether two elements may have one address, as after `expand`."""
+        taken = self.item_size
+        for stride, n in sorted(zip(map(abs, self.strides), self.shape, strict=True)):
+            if n > 1 and stride < taken:
+                return all(self.shape)
+            taken += (n - 1) * stride
+        return False
+
+
+def place(value: Any) -> Place:
+    shape, size = tuple(value.shape), value.itemsize
+    if not is_torch(value):
+        return Place("cpu", value.ctypes.data, size, shape, value.strides)
+    strides = tuple(stride * size for stride in value.stride())
+    return Place(str(value.device), value.data_ptr(), size, shape, strides)
+
+
+def entangled(places: Iterable[Place]) -> list[Place]:
+    """Return the places whose spans overlap. They may still share no element."""
+    runs: list[list[Place]] = []
+    device, reached = "", 0
+    for p in sorted(places, key=lambda p: (p.device, p.span())):
+        if all(p.shape):
+            start, end = p.span()
+            if p.device != device or start >= reached:
+                runs.append([])
+                device, reached = p.device, end
+            runs[-1].append(p)
+            reached = max(reached, end)
+    return [p for run in runs if len(run) > 1 for p in run]
 
 
 def framework(value: Any) -> str:

@@ -146,7 +146,11 @@ class Release:
         finally:
             copier.finish()
         loaded = {place(state[name]) for name in found}
-        absent = [name for name in state if place(state[name]) not in loaded]
+        absent = [
+            n
+            for n, v in state.items()
+            if not hasattr(v, "shape") or place(v) not in loaded
+        ]
         if absent:
             raise KettleError(
                 NOT_FOUND,

@@ -7,7 +7,16 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any, Literal
 
-from kettle._arrays import copy_all, framework, is_distributed, is_torch, place, type_of
+from kettle._arrays import (
+    Place,
+    copy_all,
+    entangled,
+    framework,
+    is_distributed,
+    is_torch,
+    place,
+    type_of,
+)
 from kettle._command import KettleError
 from kettle._release import NOT_FOUND, Select, choose_shards
 from kettle._safetensors import INVALID, Tensor, read_header
@@ -80,7 +89,7 @@ class Update:
         error, such as an interrupt, `state` may be a mix until an `apply` succeeds.
         """
         stored = self._map()
-        pairs: dict[object, tuple[str, Any, Any]] = {}
+        pairs: dict[Place, tuple[str, Any, Any]] = {}
         for name, into in state.items():
             dtype = _check_writable(name, into)
             if name not in stored:
@@ -105,6 +114,12 @@ class Update:
                 f"as {absent[0]}; leave those out of the dict",
             )
         copy_all((into, value) for _, into, value in pairs.values())
+        for name, into, value in (pairs[where] for where in entangled(pairs)):
+            if not _same_bits(into, value):
+                raise ValueError(
+                    f"{name} shares memory with another tensor of the state dict, and "
+                    f"the two differ there in {self._title}"
+                )
 
     def _mismatch(self, name: str, what: str, its: object, own: object) -> ValueError:
         return ValueError(
@@ -169,14 +184,18 @@ def _check_writable(name: str, into: Any) -> str:
         raise TypeError(f"{name} is a DTensor; give its to_local(), and use select")
     if not is_torch(into) and not into.flags.writeable:
         raise ValueError(f"{name} is read-only")
+    if place(into).may_repeat():
+        raise ValueError(f"{name} has elements that share memory; give a clone of it")
     return dtype
 
 
 def _same_bits(first: Any, second: Any) -> bool:
     def address(value: Any) -> tuple[Any, ctypes.c_void_p]:
-        dense = value.contiguous() if is_torch(value) else value.copy(order="C")
-        at = dense.data_ptr() if is_torch(value) else dense.ctypes.data
-        return dense, ctypes.c_void_p(at)
+        if is_torch(value):
+            dense = value.detach().cpu().resolve_conj().resolve_neg().contiguous()
+        else:
+            dense = value.astype(value.dtype.newbyteorder("<"), order="C", copy=False)
+        return dense, ctypes.c_void_p(place(dense).address)
 
     a, b = address(first), address(second)
     return not ctypes.CDLL(None).memcmp(a[1], b[1], ctypes.c_size_t(first.nbytes))

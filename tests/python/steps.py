@@ -208,11 +208,13 @@ class Updating(unittest.TestCase):
         step = {"a": torch.ones(3), "b": torch.ones(3), "c": torch.full((3,), 2.0)}
         kettle.publish_tensors(step, "team/fit@1").wait()
         a = torch.zeros(3)
-        cases = [
+        cases: list[tuple[dict[str, Any], str]] = [
             ({"b": torch.zeros(4)}, "shape"),
             ({"b": torch.zeros(3).half()}, "type"),
             ({"z": torch.zeros(3)}, "lacks 1"),
             ({"c": a}, "tied"),
+            ({"c": a.numpy()}, "tied"),
+            ({"b": torch.zeros(1).expand(3)}, "share memory"),
         ]
         with contextlib.closing(kettle.updates("team/fit", timeout=100)) as updates:
             update = next(updates)
@@ -220,7 +222,13 @@ class Updating(unittest.TestCase):
                 with self.assertRaisesRegex((ValueError, kettle.KettleError), words):
                     update.apply({"a": a, **rest})
                 self.assertFalse(a.any())
-            update.apply({"a": a, "b": a, "tied to a": a})
+            update.apply({"a": a, "b": a, "tied to a": a.numpy()})
+            fused, row = np.zeros((3, 2), "f4"), np.zeros(5, "f4")
+            update.apply({"a": fused[:, 0], "c": fused[::-1, 1]})
+            self.assertEqual(fused.tolist(), [[1, 2]] * 3)
+            for other in row[2:], row[2::-1], torch.from_numpy(row)[::2]:
+                with self.assertRaisesRegex(ValueError, "shares memory"):
+                    update.apply({"a": row[:3], "c": other})
         self.assertTrue(a.all())
 
 
