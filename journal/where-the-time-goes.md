@@ -72,7 +72,7 @@ From the hub, with the same racks and the same rate, the median took only 1.32. 
 
 Both are matters of coordination, and not of work for each machine: a rack's uplink needs one owner of its shares, and a scarce uplink must send each piece once.
 
-**The fault cost 8 s**, against a target of 4, although that run was slower before the fault too. The next coordinator took over within about 2.5 s.
+**The fault cost 8 s**, against a target of 4, although that run was slower before the fault too. One rack's log shows the next coordinator from 2.4 s after the freeze.
 
 **The listing takes 0.6 to 1 s with 3,000 askers**, against 0.13 s with 248, and the first piece comes a second later. That is the whole allowance of two seconds.
 
