@@ -111,3 +111,29 @@ func TestWhatTheLogCouldNotTakeStaysClosed(t *testing.T) {
 	must(t, os.Rename(log+".aside", log))
 	wantClosed(t, "unwritten", data)
 }
+
+func TestAFileThatTurnsPrivateLeavesTheMarkOfItsPack(t *testing.T) {
+	pack := source.Key{Kind: source.Pack, Digest: manifest.Hash{9}, Size: 99}
+	openPacked := func(data string) *access.Ledger {
+		l, err := access.Open(access.Config{
+			Data: data, Files: []source.Key{kept, public}, Stored: func(source.Key) bool { return true }, Remembers: func() bool { return true },
+			PackOf: func(key source.Key) (source.Key, bool) { return pack, key != pack },
+		})
+		must(t, err)
+		return l
+	}
+	for _, lost := range []string{"nothing", "access", "marks"} {
+		data := t.TempDir()
+		open(t, data).MarkPacked(pack, []source.Key{kept, public})
+		l := openPacked(data)
+		if owners := l.PackOwners([]source.Key{kept, public}); len(owners) > 0 {
+			t.Fatalf("the files of a public pack have the owners %x", owners)
+		}
+		must(t, l.MarkPrivate([]source.Key{kept}, owner))
+		must(t, os.RemoveAll(filepath.Join(data, lost)))
+		l = openPacked(data)
+		if !l.PrivateElsewhere(kept, thief) || l.PrivateElsewhere(public, thief) != (lost == "marks") || len(l.PackOwners([]source.Key{public, kept})) == 0 {
+			t.Errorf("with %s lost, the files have the owners %x and %x", lost, l.Owners(kept), l.Owners(public))
+		}
+	}
+}
