@@ -51,9 +51,11 @@ type File struct {
 	// These change with data. Allocated is the disk space that it had before this process wrote to it.
 	allocated int64
 	huge      *vfs.HugePages
-	created   bool                      // it began empty when the file was opened, so there is no spare
-	direct    bool                      // it may be written past the page cache
-	lastRead  atomic.Pointer[time.Time] // by ReadAt
+	created   bool // it began empty when the file was opened, so there is no spare
+	direct    bool // it may be written past the page cache
+	// manyWriters is set if the last write did not take the kernel's lock on the file, or the first is not expected to.
+	manyWriters atomic.Bool
+	lastRead    atomic.Pointer[time.Time] // by ReadAt
 
 	// frozen is set while data has the sealed name, and must not be written. It changes with changing and mu held.
 	frozen bool
@@ -271,7 +273,9 @@ func (f *File) close() error {
 	var err error
 	if empty && (f.stamp.Allocated == 0 || !f.store.Kept(f.key)) {
 		err = f.store.giveUp(f.key)
-	} else if errors.Is(f.Err(), ErrClosed) {
+	} else if sound := errors.Is(f.Err(), ErrClosed); sound && f.key.Kind == source.Draft {
+		f.store.proven.Store(f.key, f.table)
+	} else if sound {
 		err = f.flush()
 	}
 	f.markClean()

@@ -16,6 +16,7 @@
 //	    then keep         → waiting…, publication
 //	unpublish, retire, tags or drain → waiting…, publication
 //	expand                → waiting…, id
+//	compare, then a file  → same
 //	manage                → report
 //	yield                 → (the end of the connection)
 //	resolve               → waiting…, listing
@@ -91,6 +92,7 @@ type request struct {
 	GiveUp       bool               `json:"give_up,omitempty"`
 	Expand       *expandRequest     `json:"expand,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`
+	Compare      *compareRequest    `json:"compare,omitempty"`
 	Manage       *inventory.Request `json:"manage,omitempty"`
 	File         *Addition          `json:"file,omitempty"`      // comes with a descriptor, unless that is to be borrowed
 	Lent         bool               `json:"lent,omitempty"`      // comes with the descriptors, in order
@@ -110,6 +112,8 @@ type resolveRequest struct {
 	Token  string        `json:"token,omitempty"`
 	// Begun is as in [Client.Resume].
 	Begun source.Key `json:"begun,omitzero"`
+	// FilesApart is set if the caller understands FilesLength.
+	FilesApart bool `json:"files_apart,omitempty"`
 }
 
 type addRequest struct {
@@ -131,6 +135,7 @@ type reply struct {
 	Report       *inventory.Report `json:"report,omitempty"`
 	Waiting      string            `json:"waiting,omitempty"`
 	Resolved     *Resolved         `json:"resolved,omitempty"`
+	FilesLength  int               `json:"files_length,omitempty"` // comes with Resolved, if so many bytes follow that have its files
 	Progress     *status.File      `json:"progress,omitempty"`
 	Sealed       *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
 	Bundle       *bundleReply      `json:"bundle,omitempty"` // may be followed by its files' bytes
@@ -138,6 +143,7 @@ type reply struct {
 	Held         *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
 	Volumes      *volumesReply     `json:"volumes,omitempty"`
 	ID           manifest.Hash     `json:"id,omitzero"`
+	Same         bool              `json:"same,omitempty"`
 	Stored       bool              `json:"stored,omitempty"`
 	Plan         *plan.Plan        `json:"plan,omitempty"`
 	GivenUp      *givenUp          `json:"given_up,omitempty"`
@@ -195,6 +201,8 @@ type Addition struct {
 	// Watched is set by the client if it will answer AskUntouched, and Untouched by the server, for the node.
 	Watched   bool        `json:"watched,omitempty"`
 	Untouched func() bool `json:"-"`
+	// Frozen is set by a client that knows that nothing writes to the file.
+	Frozen bool `json:"-"`
 	// File is open throughout. If it is nil, Open is called each time that the node reads the file, and its caller closes that.
 	File *os.File                 `json:"-"`
 	Open func() (*os.File, error) `json:"-"`
