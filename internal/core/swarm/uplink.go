@@ -32,6 +32,8 @@ type uplink struct {
 	// latest is the rate in the tick that ended at counted.
 	latest  float64
 	counted time.Time
+	// sent is all that has been delivered.
+	sent int64
 	// limited is when a limited sample last set the rate, and acquitted is set once that verdict has ended.
 	limited   time.Time
 	acquitted bool
@@ -75,6 +77,7 @@ func (u *uplink) noteCap(now time.Time, capped bool) bool {
 // count takes the bytes that have been delivered since the last tick.
 func (u *uplink) count(now time.Time, bytes int64) {
 	u.latest, u.counted = float64(bytes)/now.Sub(u.counted).Seconds(), now
+	u.sent += bytes
 	u.recent.bytes += bytes
 	u.backlog.bytes += bytes
 	if now.Sub(u.measured) > forgetRateAfter {
@@ -109,6 +112,7 @@ func (s *Swarm) Uplink() wire.Uplink {
 		Rate: int64(u.rate), Proven: u.rate >= max(u.slowBelow, crawlRate), Slow: u.slow(),
 		Limiting: s.now.Sub(u.limited) < restTime,
 		Choked:   s.down.choked() && slices.ContainsFunc(s.order, (*file).wants),
+		Hoards:   s.rack.hoarding(),
 		Capped:   s.now.Sub(u.capped) < forgetRateAfter,
 	}
 }
@@ -148,8 +152,10 @@ func (u *uplink) measureUplink(count func(*neighbour, int64)) (turnedSlow bool) 
 // shareVerdict tells the neighbours of a change in the verdict.
 func (s *Swarm) shareVerdict() {
 	verdict := s.Uplink()
+	// Deltas ask so little of an uplink that they never prove it, and a holder would then send them on one link, and so one core.
+	verdict.Proven = verdict.Proven || slices.ContainsFunc(s.neighbours, (*neighbour).sendsDeltas)
 	for _, n := range s.neighbours {
-		if (n.told.Slow != verdict.Slow || (n.twin && n.told.Proven != verdict.Proven)) && !n.remote {
+		if (n.told.Slow != verdict.Slow || n.told.Hoards != verdict.Hoards || (n.twin && n.told.Proven != verdict.Proven)) && !n.remote {
 			n.told = verdict
 			n.link.Send(new(verdict))
 		}

@@ -47,7 +47,7 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 			return
 		}
 		q, o := p.bestOffer(queues, load >= slots)
-		if o == nil || load >= 2*slots || !p.throttle(o) {
+		if o == nil || load >= slots+uplink.MinSlots || !p.throttle(o) {
 			if load < slots {
 				route.Underfilled()
 			}
@@ -65,6 +65,9 @@ func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 			if o.source != nil && p.wholeOnly(o.need) {
 				p.storeOnHelper(o.need)
 			}
+			continue
+		}
+		if !p.claimFiles(o.Key) {
 			continue
 		}
 		p.fitToHelper(o, to)
@@ -133,7 +136,7 @@ func (p *plan) throttle(o *offer) bool {
 		p.origin.throttled = p.now
 		return false
 	}
-	if !p.wholeOnly(o.need) {
+	if !p.wholeOnly(o.need) && !isPack(o.Key) {
 		o.lease.Count = min(o.lease.Count, p.origin.bucket.Pieces(o.Layout.PieceLength))
 	}
 	return true
@@ -210,7 +213,12 @@ func (p *plan) inflow(n *need) int64 {
 
 // prudentOffer returns a file's offer if the origin may be asked for it now, or else nil.
 func (p *plan) prudentOffer(n *need) *offer {
-	if n.pause != nil || n.proving() {
+	switch {
+	case n.pause != nil || n.proving():
+		return nil
+	case isPack(n.Key):
+		return p.packOffer(n)
+	case p.comesInPack(n.Key):
 		return nil
 	}
 	if (n.lacking.None() && n.unreplicatedPieces.None() && n.overdue.None()) || p.mending(n) || p.aheadOfAskers(n) {

@@ -27,6 +27,8 @@ type Situation struct {
 	AllPresent bool
 	// Unheard are the silent members that have never reported to this coordinator.
 	Unheard []wire.Addr
+	// ReportInterval is how often most members report.
+	ReportInterval time.Duration
 	// ListingShared is when several members were last given one listing.
 	ListingShared time.Time
 	// Succession are the coordinator, and then its successors.
@@ -76,6 +78,7 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	p.revive()
 	t.writeOffDormant()
 	p.noteSilence()
+	p.reviewPacks()
 	for _, f := range t.agenda.files {
 		if len(f.Tally().Wanters) == 0 { // Those who want it are silent, so no holder is to blame for their wait.
 			t.watch(f.Key).unreplicated = unreplicated{}
@@ -103,7 +106,11 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 		p.grantImports(troubled)
 	}
 	for _, n := range p.needs {
-		p.arrangeAudit(n)
+		if isPack(n.Key) {
+			p.tendPack(n)
+		} else {
+			p.arrangeAudit(n)
+		}
 		p.explain(n)
 		if len(n.tally.Doubted) > 0 || (p.mayImport(n) && !n.tally.Once.All()) {
 			remote = append(remote, n.Key)
