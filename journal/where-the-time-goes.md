@@ -77,3 +77,9 @@ Both are matters of coordination, and not of work for each machine: a rack's upl
 **The listing takes 0.6 to 1 s with 3,000 askers**, against 0.13 s with 248, and the first piece comes a second later. That is the whole allowance of two seconds.
 
 **A wrong guess.** I expected the coordinator, or the processors, to be the limit with 3,000 daemons. The 2,988 formed their site in 3.5 s, and cores were the reason for an idle link only 2 to 4% of the time.
+
+## The second question, before the second run
+
+Planned trees, drafts, quick deltas and streams have been measured only in the simulation, and on a few dozen processes. Real machines differ by a factor of two, which no simulated
+row has, and a tree goes at the pace of its slowest member. Do the trees cure the case of one holder and many racks there, or lose to the mesh? And do a step and a stream
+hold at 248 machines? The same cluster runs the old and the new build in turn, since its machines will be others than the first one's.
