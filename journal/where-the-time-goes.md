@@ -83,3 +83,47 @@ Both are matters of coordination, and not of work for each machine: a rack's upl
 Planned trees, drafts, quick deltas and streams have been measured only in the simulation, and on a few dozen processes. Real machines differ by a factor of two, which no simulated
 row has, and a tree goes at the pace of its slowest member. Do the trees cure the case of one holder and many racks there, or lose to the mesh? And do a step and a stream
 hold at 248 machines? The same cluster runs the old and the new build in turn, since its machines will be others than the first one's.
+
+## The second table: 53a59376 and cd36e426 in turn
+
+The method is the same, on 250 other machines. The new build has planned trees, drafts, quick deltas and streams, but not yet the holders' shares. Each case ran once, and no byte was wrong.
+
+| 50% / 90% / the last | 248 machines, 384 MiB: old | New | New, as streams into memory | 2,987 in racks, one holder: old | New | New, with the fault |
+|---|---|---|---|---|---|---|
+| Limit | 3.2 | 3.2 | 3.2 | 25.2 | 25.2 | 25.2 |
+| **Worst wait, over the limit** | 9.5, **2.96** | 7.2, **2.23** | 9.6, **2.98** | 55.1, **2.19** | 57.6, **2.29** | 52.3, **2.08** |
+| Files listed | 0.08 / 0.10 / 0.14 | 0.14 / 0.15 / 0.24 | | 0.4 / 0.7 / 1.1 | 1.1 / 1.3 / 1.4 | 0.8 / 0.9 / 1.7 |
+| First piece reported | 1.0 / 1.0 / 1.1 | 1.0 / 1.0 / 1.0 | | 1.3 / 1.8 / 2.8 | 2.3 / 2.5 / 3.8 | 2.0 / 2.3 / 3.0 |
+| Half of the bytes | 3.0 / 3.0 / 5.0 | 3.0 / 3.0 / 5.0 | | 23.0 / 23.3 / 23.8 | 25.3 / 25.5 / 26.4 | 19.5 / 19.8 / 26.5 |
+| Verified | 4.2 / 4.6 / 9.5 | 4.3 / 4.6 / 7.2 | 4.8 / 5.9 / 9.6 | 53.0 / 53.3 / 55.1 | 55.4 / 55.8 / 57.6 | 49.4 / 49.7 / 52.3 |
+| *Until 90% had finished:* link receiving | 75% | 74% | | 55% | 54% | 60% |
+| computing, with the link idle | 0% | 0% | | 2% | 3% | 3% |
+| waiting for the listing or a first piece | 10% | 9% | | 2% | 3% | 3% |
+| waiting for more pieces | 15% | 16% | | **41%** | **41%** | **34%** |
+| Cores in use: all; the last five | 60%; 71 to 87% | 58%; 84 to 89% | | 50%; 92% | 52%; 93% | 57%; 93% |
+
+No time went to the disk. The run with the fault has 2,903 pulls: the frozen racks and one whose records were not returned are left out.
+
+**The trees gained nothing here.** The medians are the same without racks, and the site of racks shows the mesh's signature unchanged: the holder's rack is complete after 8 to 11 s,
+overdrives its uplink, and all others then crawl at 8 MB/s of 16. The simulation had given 1.06 for this shape. The build did not log why a plan ends, so I infer that it ended in the first seconds.
+Among 3,000 real machines some member always lags. So what a plan falls back on decides the result at this size. The difference in the last machine, 9.5 s against 7.2, is one slow machine's and no gain.
+
+**Streams hold.** 248 machines with no use of a disk each received 1.01 copies, and sent 1.07 (1.27 at most). They kept the whole release in fresh memory, which these machines make slowly.
+
+**Steps gained most.** One machine published 512 MiB of BF16, and then three steps with 2% changed, 7 s apart. The other 248 ran `kettle watch`, at 1 Gbit/s. Times run from the start of `publish` to a worker's line.
+
+| 50% / 90% / the last | Old | New |
+|---|---|---|
+| The first release; its limit is 4.3 s on the link | 11.8 / 11.9 / 14.5 | **6.0 / 6.1 / 10.5** |
+| Step 1 | 3.7 / 3.8 / 6.2 | 1.9 / 1.9 / 3.7 |
+| Step 2 | 4.3 / 4.8 / 7.2 | 2.1 / 2.1 / 4.4 |
+| Step 3 | 5.5 / 6.2 / over 7, for 11 workers | 2.4 / 2.5 / 3.6 |
+| `publish` itself, steps 1 to 3 | 1.9, 2.5, 3.5 | 1.7, 1.9, 2.2 |
+| A step's bytes at the median worker | 7.1 to 9.5% | 1.7% |
+
+The median worker now has its step 0.2 s after `publish` exits, against 1.8 to 2.0 s, so the trainer's own machine is the limit: writing 512 MiB to fresh memory took it 1.4 s with `dd`.
+In the rehearsal on six machines, the worker that was also the second keeper came a second after the rest, because a hold may share no inode with a kept copy, and so it copied the step.
+
+**Runs that were spoilt.** My schedule ran late once, so the new build's first short run and first steps are not counted, and its run of 4 GiB was lost. The cause is a finding of its own.
+One machine that pulled alone from the hub, through a cap of 1 Gbit/s that drops packets, got about 15 MB/s, and dozens of its leases failed with "the origin has stopped sending".
+A later pull of 384 MiB in the same way took 8 s. The old build was not tried under that cap.
