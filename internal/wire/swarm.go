@@ -72,9 +72,10 @@ type Request struct {
 	Usual int64 `cbor:"6,keyasint,omitzero"`
 	// Release is a part of Want.Release, by which a holder shares out its uplink.
 	Release uint32 `cbor:"7,keyasint,omitzero"`
-	// Planned says that a Plan makes the receiver the sender's parent for this piece, so the request needs no upload slot. If
-	// the receiver is still waiting for the piece, it answers once the piece comes.
+	// Planned says that a Plan makes the receiver the sender's parent for this piece, so the request needs no upload slot.
 	Planned bool `cbor:"8,keyasint,omitzero"`
+	// Ahead says that the receiver has yet to announce the piece, and is to answer once the piece comes.
+	Ahead bool `cbor:"10,keyasint,omitzero"`
 	// Relayed says that the sender will pass the piece on as it arrives, and so needs its leaves.
 	Relayed bool `cbor:"9,keyasint,omitzero"`
 	// End, if set, is the start of the first block that the sender does not want.

@@ -23,9 +23,11 @@ func (f *file) canAnswer(m *wire.Request) bool {
 	return f.held.Test(uint(m.Index)) || (m.Relayed && f.arriving.Test(uint(m.Index)))
 }
 
-// park keeps a request until its piece comes, and reports whether it did.
+// park keeps a request until its piece comes, and reports whether it did. A piece that was announced as it began to arrive, and
+// was then broken off, may come only at the end. A request for that must be refused, or it would fill the child's window.
 func (n *neighbour) park(f *file, m *wire.Request) bool {
-	if f.canAnswer(m) || !m.Planned || !f.wants() || len(n.parked) >= maxPlanned {
+	expected := m.Ahead || f.arriving.Test(uint(m.Index))
+	if f.canAnswer(m) || !m.Planned || !expected || !f.wants() || len(n.parked) >= maxPlanned {
 		return false
 	}
 	n.parked = append(n.parked, m)
@@ -78,9 +80,12 @@ func (s *Swarm) Relaying(link wire.Link, piece *wire.Piece) {
 }
 
 // stopRelaying is called when a request ends, or is withdrawn.
-func (s *Swarm) stopRelaying(r *request) {
+func (s *Swarm) stopRelaying(r *request, delivered bool) {
 	if r.route != nil && !r.cancelled && r.file.arriving.Test(uint(r.piece)) {
 		r.file.arriving.Clear(uint(r.piece))
 		s.Host.StopRelaying(r.file.key, r.piece)
+		for _, n := range s.neighbours {
+			n.refuseParked(func(m *wire.Request) bool { return !delivered && m.Index == r.piece && m.Key == r.file.key })
+		}
 	}
 }

@@ -223,7 +223,7 @@ func (b *broadcast) review(now time.Time) {
 			b.closed = !slices.ContainsFunc(b.files, waits)
 		}
 	}
-	if len(b.racks) == 0 || (b.closed && b.phase == gathering) {
+	if (len(b.racks) == 0 && b.phase != ended) || (b.closed && b.phase == gathering) {
 		b.end()
 	}
 }
