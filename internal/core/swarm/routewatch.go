@@ -49,15 +49,13 @@ type stripeWatch struct {
 	// flowing is set once that parent has shown a steady supply. Until then it may itself be waiting for the first piece.
 	flowing bool
 	depth   int
-	// arrivals is the time between the stripe's pieces, and supply that between the parent's announcements, the last of which was heard.
-	arrivals, supply meanGap
-	heard            time.Time
+	// arrivals is the time between the stripe's pieces, and supply what its parents have announced.
+	arrivals meanGap
+	supply   tally
 	// lag is how long the last piece took from its announcement, and usualLag how long it might have. Slipped is when a
 	// longer lag was last accepted as usual.
 	lag, usualLag time.Duration
 	slipped       time.Time
-	// kept is the mean of the arrivals when the stripe last stopped or got a new parent, or zero.
-	kept time.Duration
 	// open counts the requests to parents. Idle is for how long there has been none, from sampled until counted.
 	open             int
 	idle             time.Duration
@@ -75,29 +73,26 @@ func (m *meanGap) add(gap time.Duration) {
 	m.mean += (gap - m.mean) / time.Duration(m.samples)
 }
 
+// tally counts events since the first.
+type tally struct {
+	first, last time.Time
+	count       int
+}
+
+// gap returns the mean time between the events. A stop, and the burst that follows it, cancel out.
+func (t tally) gap() time.Duration { return t.last.Sub(t.first) / time.Duration(max(t.count-1, 1)) }
+
 // announced is called when a parent announces a piece.
 func (w *routeWatch) announced(now time.Time, piece int) {
-	s := &w.stripes[wire.StripeOf(piece)]
-	if gap := now.Sub(s.heard); !s.heard.IsZero() && (w.gap() == 0 || gap < w.patience()) {
-		s.supply.add(gap)
-	} else if !s.heard.IsZero() {
-		s.keepPace()
-	}
-	s.heard = now
+	t := &w.stripes[wire.StripeOf(piece)].supply
+	*t = tally{first: cmp.Or(t.first, now), last: now, count: t.count + 1}
 }
 
 // restart is called when a stripe gets a new parent.
 func (w *routeWatch) restart(now time.Time, stripe, depth int) {
 	s := &w.stripes[stripe]
 	*s = stripeWatch{moved: now, depth: depth, arrivals: s.arrivals, supply: s.supply, open: s.open, sampled: now, counted: now}
-	s.keepPace()
 	w.since = time.Time{}
-}
-
-func (s *stripeWatch) keepPace() {
-	if s.arrivals.samples >= gapSamples/2 {
-		s.kept = s.arrivals.mean
-	}
 }
 
 // count takes a change in the number of open requests for the stripe of a piece.
@@ -114,8 +109,10 @@ func (w *routeWatch) count(now time.Time, piece, change int) {
 func (w *routeWatch) arrived(now time.Time, piece int, announced time.Time, steady bool) {
 	s := &w.stripes[wire.StripeOf(piece)]
 	gap := now.Sub(s.moved)
-	if s.flowing && (w.gap() == 0 || gap < w.patience()) {
+	if s.flowing && w.gap() == 0 {
 		s.arrivals.add(gap)
+	} else if s.flowing {
+		s.arrivals.add(min(gap, patientPieces*w.gap())) // One stop must not pass for a slow link.
 	}
 	if !announced.IsZero() {
 		s.lag = now.Sub(announced)
@@ -175,19 +172,20 @@ func (w *routeWatch) stalled(now time.Time, s *stripeWatch) bool {
 }
 
 // lags forgives one delay. The mesh could not make that up either, and the link may be as fast as ever. It also forgives a stripe
-// that has kept its pace since it stopped, because a parent that is catching up announces faster than any link can follow.
+// that nearly keeps the pace of its supply. A parent that is catching up announces faster than any link can follow, and ending a
+// plan costs about a sixth of the time.
 func (w *routeWatch) lags(now time.Time, s, other *stripeWatch) bool {
-	allowed := max(leastPatience, patientPieces*s.supply.mean) / 2 // The arrivals are as slow as the link that is in doubt.
-	if s.lag < allowed {                                           // The link has made up for any delay.
+	allowed := max(leastPatience, patientPieces*s.supply.gap()) / 2 // The arrivals are as slow as the link that is in doubt.
+	if s.lag < allowed {                                            // The link has made up for any delay.
 		s.slipped = time.Time{}
 	}
-	if s.supply.samples < gapSamples/4 || s.lag-s.usualLag <= allowed {
+	if s.supply.count < gapSamples/2 || s.lag-s.usualLag <= allowed {
 		own, others := s.arrivals, other.arrivals
 		return min(own.samples, others.samples) == gapSamples && own.mean > lateFactor*others.mean
 	}
 	again := now.Sub(s.slipped).Seconds()*lagRate < allowed.Seconds()
 	s.usualLag, s.slipped = s.lag, now
-	return again && s.arrivals.mean > s.kept*5/4
+	return again && (s.arrivals.mean > s.supply.gap()*5/4 || s.lag > 2*mendTime)
 }
 
 // oftenIdle ends a sample that is long enough, and reports whether a stripe had no request open for two thirds of it. A stripe
