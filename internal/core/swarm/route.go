@@ -150,7 +150,9 @@ func (v *view) noteFresh(now time.Time, piece int) {
 		return
 	}
 	r.fresh, r.heard = append(r.fresh, announcement{v.file, piece, now}), now
-	r.watch.announced(now, piece)
+	if !v.neighbour.twin {
+		r.watch.announced(now, piece)
+	}
 	for _, q := range v.neighbour.requests {
 		if q.ahead && q.file == v.file && q.piece == piece {
 			q.ahead, q.announced = false, now

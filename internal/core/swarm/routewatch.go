@@ -18,7 +18,7 @@ const (
 	// lagRate is the share of its time that a link may steadily lose. The mesh would lose as much.
 	lagRate = 0.05
 	// mendTime is how long the coordinator has, beyond the node's patience, to replace a member that has stopped.
-	mendTime = time.Second
+	mendTime = 1500 * time.Millisecond
 )
 
 // symptom is a sign that a plan may be doing worse than the mesh would.
@@ -41,6 +41,8 @@ type routeWatch struct {
 	stripes [wire.Stripes]stripeWatch
 	// since is when a stripe was found to have stopped, or zero. Reported is when review last said so.
 	since, reported time.Time
+	// disturbed is when a parent last went on after a stop, or a stripe that had begun got a new parent.
+	disturbed time.Time
 }
 
 type stripeWatch struct {
@@ -85,12 +87,18 @@ func (t tally) gap() time.Duration { return t.last.Sub(t.first) / time.Duration(
 // announced is called when a parent announces a piece.
 func (w *routeWatch) announced(now time.Time, piece int) {
 	t := &w.stripes[wire.StripeOf(piece)].supply
+	if t.count > 0 && w.gap() > 0 && now.Sub(t.last) > w.patience() {
+		w.disturbed = now
+	}
 	*t = tally{first: cmp.Or(t.first, now), last: now, count: t.count + 1}
 }
 
 // restart is called when a stripe gets a new parent.
 func (w *routeWatch) restart(now time.Time, stripe, depth int) {
 	s := &w.stripes[stripe]
+	if w.gap() > 0 {
+		w.disturbed = now
+	}
 	*s = stripeWatch{moved: now, depth: depth, arrivals: s.arrivals, supply: s.supply, open: s.open, sampled: now, counted: now}
 	w.since = time.Time{}
 }
@@ -149,7 +157,7 @@ func (w *routeWatch) review(now time.Time, lacked stripeSet, lost bool) symptom 
 	switch {
 	case lags:
 		return lagging
-	case stalled && now.Sub(w.since) > w.patience()+mendTime:
+	case stalled && now.Sub(w.since) > w.patience()+mendTime+w.refill():
 		return abandoned
 	case stalled && now.Sub(w.reported) > w.patience():
 		w.reported = now
@@ -159,6 +167,11 @@ func (w *routeWatch) review(now time.Time, lacked stripeSet, lost bool) symptom 
 	default:
 		return noSymptom
 	}
+}
+
+// refill returns how long the trees above the node may take to fill again once they have been rearranged.
+func (w *routeWatch) refill() time.Duration {
+	return time.Duration(max(w.stripes[0].depth, w.stripes[1].depth)) * w.gap()
 }
 
 func (w *routeWatch) stalled(now time.Time, s *stripeWatch) bool {
@@ -185,7 +198,11 @@ func (w *routeWatch) lags(now time.Time, s, other *stripeWatch) bool {
 	}
 	again := now.Sub(s.slipped).Seconds()*lagRate < allowed.Seconds()
 	s.usualLag, s.slipped = s.lag, now
-	return again && (s.arrivals.mean > s.supply.gap()*5/4 || s.lag > 2*mendTime)
+	tolerated := s.supply.gap() * 5 / 4
+	if now.Sub(w.disturbed) < mendTime+w.refill() { // Siblings catch up at each other's expense.
+		tolerated *= 2
+	}
+	return again && (s.arrivals.mean > tolerated || s.lag > 2*mendTime)
 }
 
 // oftenIdle ends a sample that is long enough, and reports whether a stripe had no request open for two thirds of it. A stripe
