@@ -5,7 +5,10 @@
 // bitfields (view.go). A node that gains a piece announces it to the neighbours that lack it (news.go). One of them
 // picks it (picker.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go, slots.go).
 // Each node judges its own uplink (uplink.go), and times its suppliers (downlink.go). Pieces from other sites come only
-// under a lease (import.go), and those from other racks only through a few gateways (rack.go, export.go, holder.go, near.go).
+// under a lease (import.go), and those from other racks only through a few gateways (rack.go, export.go, holder.go, hoard.go, near.go).
+//
+// A warm release may instead follow the coordinator's plan (route.go, relay.go, routewatch.go). share.go says which release
+// goes first on the node's port.
 //
 // When something goes wrong, a slow transfer is moved to another neighbour (late.go), a peer that sends wrong data is
 // banned (offence.go), one that sends nothing is reported to the coordinator (suspect.go), and a file with the wrong
@@ -91,14 +94,13 @@ type Swarm struct {
 	told     time.Time // when Have messages were last sent
 
 	// Each of these parts uses only the parts before it, and never the Swarm.
-	up     *uplink
-	down   *downlink
-	slots  *slots
-	picker *picker
-	rack   *rack
+	up      *uplink
+	down    *downlink
+	slots   *slots
+	picker  *picker
+	rack    *rack
+	sharing *sharing
 
-	uploadQuota quota
-	downQuota   downloadQuota
 	// undersupplied is set if, at the last tick, the neighbours had many pieces that the node had not been able to
 	// request.
 	undersupplied bool
@@ -115,6 +117,8 @@ type file struct {
 	news    bool      // a piece has been gained since the neighbours were told
 	// requested is when a neighbour last asked for a piece, or the file was loaded.
 	requested time.Time
+	// askedFor is the release that the last such request named, or zero.
+	askedFor uint32
 	// unchained is set once the node may hold a piece that came without the state of the whole-file SHA-256 at its
 	// start. Such a piece cannot be added to that hash until all the earlier pieces are here. So the node then
 	// downloads mostly in order, or it would have to read the whole file again at the end.
@@ -149,6 +153,7 @@ func New(cfg Config) *Swarm {
 	s.slots = &slots{neighbourhood: h, up: s.up, count: minSlots}
 	s.picker = &picker{neighbourhood: h, down: s.down}
 	s.rack = &rack{neighbourhood: h, up: s.up, down: s.down, slots: s.slots, picker: s.picker}
+	s.sharing = &sharing{neighbourhood: h, up: s.up, down: s.down, slots: s.slots}
 	return s
 }
 
@@ -256,7 +261,7 @@ func (s *Swarm) Tick() {
 	s.rack.reviewHoards(s.order)
 	s.shareVerdict()
 	s.slots.updateSlots(s.order)
-	s.updateUploadQuota()
+	s.sharing.reviewUplink()
 	s.rack.reviewOutlet()
 	s.undersupplied = !s.up.resting() && !s.down.crawling && s.Backlog().Unasked >= wellAhead
 	for _, n := range slices.Clone(s.neighbours) {
@@ -273,7 +278,7 @@ func (s *Swarm) Tick() {
 	}
 	s.reviewReleases()
 	s.reviewRoutes()
-	s.updateDownloadQuota()
+	s.sharing.reviewDownlink(s.order, len(s.releases))
 	s.pursueSuspects()
 	s.expireOffenders()
 }
