@@ -37,8 +37,22 @@ A lease stores nothing until all its files have come. If it fails, those that ca
   and the spacing of leases then allows 20 files a second. That bug was real and is fixed, but the trial stayed as slow. Its stacks showed the cause.
   The stored files were private elsewhere, so the pull asked the whole fleet who owns each, one file at a time.
 
+## Measurements
+
+Files of 8 KiB, on one machine with 32 cores. The first row is three alternating runs of each build, and the others are one run.
+
+| | Before | With packs | Without Kettle |
+|---|---|---|---|
+| 100,000 from a peer, on tmpfs | 25.0 to 33.6 s | 3.5 to 4.3 s | 0.2 s for twenty `cp -r` |
+| 20,000 from a stand-in hub | 9.8 s, on 14 cores | 2.7 s | 0.9 s for twenty `curl` |
+| `run` of 20,000 stored files, on ext4 | not measured again | 1.0 s | 1.0 s for `cp -r` |
+
+From 30,000 to 300,000 files of 1,000 bytes, on a busy machine, a pull went from 1.3 to 14.6 s and an addition from 6 to 78 s.
+
 ## What is left
 
+- Making, adding and pulling a million files did not end in 340 s, where about 280 were expected. The slow step is not known.
+- A pull from a peer is still twenty times `cp`. Its packs share one connection with 16 requests, and both ends mostly wait. The listing takes another second.
 - `add` still makes and renames a mark for each file, which is half of its time. A private release has a mark for each file on every machine.
 - `verify`, `rm` and a pull into a folder that has the files still work file by file.
 - Origins other than the hub, and helpers, fetch files one by one.
