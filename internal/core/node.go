@@ -25,6 +25,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/plan"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -75,6 +76,8 @@ type Config struct {
 	Tunnel func(peer wire.Addr, event *wire.Tunnel)
 	// OpenStalled, if set, returns for how long calls of Host.Open have waited for the disk, with no progress in any.
 	OpenStalled func() time.Duration
+	// PlanEnded, if set, is told when this node coordinates, and leaves a planned release to the mesh. It must not call back.
+	PlanEnded func(plan.Ending)
 	// ReadStalled is as in swarm.Config.
 	ReadStalled func(source.Key) time.Duration
 	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no
@@ -297,6 +300,7 @@ func (n *Node) reconcile() {
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
 			DeadAfter: n.cfg.Site.DeadAfter, GiveUpAfter: n.cfg.Site.GiveUpAfter, Carry: n.cfg.Carry,
 			WallTime: func(t time.Time) time.Time { return n.clock.host(t) }, Replicated: n.keepReceipts, Founded: n.cfg.Founded,
+			PlanEnded: n.cfg.PlanEnded,
 		}, roster, n.replica)
 	}
 	if session := n.election.Session(); session != n.reporter.session || n.sessions != n.election.Sessions() {
@@ -325,7 +329,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.revoke(msg.ID)
 	case *wire.Receipt:
 		n.hearReceipt(msg)
-	case *wire.Introduce, *wire.Plan, *wire.Pause, *wire.Spare:
+	case *wire.Introduce, *wire.Plan, *wire.Pause, *wire.Spare, *wire.Export:
 		n.directSwarm(msg)
 	case *wire.Prove:
 		n.EnsureOpen(msg.Key)
@@ -390,6 +394,8 @@ func (n *Node) directSwarm(msg wire.Message) {
 		n.reporter.urgent = n.reporter.urgent || msg.Confirm
 	case *wire.Pause:
 		n.swarm.Pause(msg)
+	case *wire.Export:
+		n.swarm.Export(msg)
 	case *wire.Spare:
 		n.swarm.Spare(msg)
 	}

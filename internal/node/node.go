@@ -363,7 +363,7 @@ func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.
 		Hub: n.origin.Hub.Address(), HubName: n.hubName(), Correct: n.listings.Correct, Carry: n.courier.Send, Collect: n.courier.Received,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending, Founded: n.names.Founded,
 		MaxOpenFiles: descriptors.StoredFiles(), OpenStalled: n.transfer.OpenStalled, ReadStalled: n.transfer.ReadStalled,
-		Compared: n.listings.Compared, Replied: n.calls.Replied,
+		PlanEnded: n.logPlanEnding, Compared: n.listings.Compared, Replied: n.calls.Replied,
 		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.disk(), cfg.Data),
 		Operations: n.fleet.heard, Tunnel: n.tunnels.Received,
 		JobWorker: jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.disk(), cfg.Data), Loans: loans,

@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
 
 // MaxPause bounds Pause.For, and MaxSpared the releases of a Spare.
 const (
@@ -31,3 +35,14 @@ type Spare struct {
 func (Spare) limit() int { return SmallMessage }
 
 func (m *Spare) valid() bool { return len(m.Releases) <= MaxSpared }
+
+// ExportTerm is how long an Export stands.
+const ExportTerm = 5 * time.Second
+
+// Export tells a member that has sealed a file whether it is the one in its rack that sends the file to other racks.
+type Export struct {
+	Key      source.Key `cbor:"1,keyasint"`
+	Exporter bool       `cbor:"2,keyasint,omitzero"`
+}
+
+func (Export) limit() int { return SmallMessage }

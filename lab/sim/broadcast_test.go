@@ -65,6 +65,16 @@ func TestAPlanSendsEachPieceOnceThroughThinRackLinks(t *testing.T) {
 	wantTarget(t, Workload{Scenario: s, Target: broadcastTarget})
 }
 
+// Twelve whole copies behind one thin link each used to send the same pieces, which took twice the floor.
+func TestTheMeshSendsEachPieceOnceOutOfAThinRack(t *testing.T) {
+	s := broadcast(4, 108, Gigabit, sharded(2, 48*MiB), append(slices.Repeat([]int{6}, 16), 12)...)
+	for i := range s.Sites[0].Racks {
+		s.Sites[0].Racks[i].In, s.Sites[0].Racks[i].Out = 8*MiB, 8*MiB
+	}
+	s.Sites[0].Holders, s.Pulls = 12, s.Pulls[:96] // too many for a plan
+	wantTarget(t, Workload{Scenario: s, Target: Target{Ratio: 1.2, Slack: 2 * time.Second}})
+}
+
 func TestPlansKeepThePromisesUnderRandomFaults(t *testing.T) {
 	kinds := []Kind{Kill, Wipe, PowerOff, Leave, Pause, Throttle, SlowUpload, Rot, Split, Mute, Deafen, Sever}
 	for seed := range uint64(24) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/plan"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -169,6 +170,7 @@ func (m *machine) boot() {
 	}
 	cfg.Site.Rack = m.rackName()
 	cfg.Site.Acquaintances, cfg.Site.KeepAcquaintances = m.disk.acquaintances, func(addrs wire.PackedAddrs) { m.disk.acquaintances = addrs }
+	cfg.PlanEnded = func(e plan.Ending) { w.say(m.name, "ends a plan: %s (%s)", e.Cause, w.nameOf(e.Machine)) }
 	cfg.InventoryPage = w.InventoryPage
 	cfg.Paused, cfg.KeepPaused = m.disk.paused, func(record *wire.ReplicateBudget) { m.disk.paused = record }
 	for _, other := range w.sites {

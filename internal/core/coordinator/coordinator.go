@@ -66,6 +66,9 @@ type Config struct {
 	// Replicated, if set, is given each update of the budget once the replicas have been sent it.
 	Replicated func(*wire.ReplicateBudget)
 
+	// PlanEnded is as in core.Config.
+	PlanEnded func(plan.Ending)
+
 	Dialer wire.Dialer
 	Rand   *rand.Rand
 	// WallTime, if set, converts the coordinator's time to the time of day.
@@ -130,7 +133,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	c.paused.kept = map[wire.Link]*wire.ReplicateBudget{}
 	c.statuses.byMember = map[wire.Addr]wire.MemberStatus{}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
-	c.planner = plan.New(c.send)
+	c.planner = plan.New(c.send, cfg.PlanEnded)
 	c.sharer = share.New(c.send, c.planner.Running)
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
@@ -272,6 +275,7 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.tracker.RequestPages(c.send)
 	c.sharer.Review(now, c.tracker.Wanted())
 	if c.mesh.sample(now, c.tracker.Wanted()) {
+		c.mesh.reviewExports(now, c.tracker.Wanted(), c.planner.Running)
 		c.prover.expire(now)
 		c.table.Book().ReviewStored()
 	}

@@ -33,6 +33,8 @@ type mesh struct {
 	// These are for rescue.go.
 	files   map[*availability.File]*spread // for each wanted file of which the site had pieces at the last sample
 	sampled time.Time
+	// exports are for exporter.go.
+	exports map[*availability.Rack]*export
 }
 
 // meeting is the mesh's answer to one report. A link carries every file that its ends have in common, so the member is
@@ -174,7 +176,7 @@ func (w *meeting) draw(from []*availability.Holding, suits func(*availability.Ho
 	for range min(2, len(from)) {
 		start := w.rand.IntN(len(from))
 		for i := range from {
-			if h := from[(start+i)%len(from)]; h.Member != w.member && h.Usable() && suits(h) {
+			if h := from[(start+i)%len(from)]; h.Member != w.member && h.Usable() && !w.reserved(h) && suits(h) {
 				if best == nil || h.Member.Neighbours < best.Neighbours {
 					best = h.Member
 				}

@@ -165,7 +165,7 @@ func (w *meeting) sendRescuer(
 ) bool {
 	var other *availability.Member
 	for _, m := range w.rescuers {
-		if h := m.Holding(intro.Key); h != nil && h.Usable() && supplies(h) && (intro.Gateway || w.inside(h)) {
+		if h := m.Holding(intro.Key); h != nil && h.Usable() && !w.reserved(h) && supplies(h) && (intro.Gateway || w.inside(h)) {
 			other = m
 		}
 	}

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -11,6 +12,32 @@ import (
 // A rack in which a release starts is like a lone holder: its link should carry every piece out once before it repeats
 // any. So the gateways tell each other what has left. While one has pieces that have not, it meets a request for any
 // other with Busy, and names them in its Ready.
+
+// Export takes the coordinator's word on which machine of the rack sends a whole file to other racks.
+func (s *Swarm) Export(m *wire.Export) {
+	if m.Exporter {
+		s.EnsureOpen(m.Key)
+	}
+	f := s.files[m.Key]
+	if f == nil {
+		return
+	}
+	f.entry.appointed, f.entry.exporter = s.now.Add(wire.ExportTerm), m.Exporter
+	for _, v := range slices.Clone(f.views) {
+		if v.leftToExporter(s.now) {
+			s.decline(v)
+		}
+	}
+}
+
+// leftToExporter reports whether the neighbour is in another rack, and must get the file from another machine of this one.
+func (v *view) leftToExporter(now time.Time) bool {
+	f := v.file
+	return v.neighbour.outside && f.state == wire.Sealed && !f.entry.exporter && now.Before(f.entry.appointed)
+}
+
+// steersExports reports whether the node keeps track of what has left its rack.
+func (f *file) steersExports() bool { return f.entry.share != nil || f.entry.exporter }
 
 // noteAbroad records that a piece is outside the rack.
 func (f *file) noteAbroad(piece int) { f.entry.abroad.Set(uint(piece)) }
@@ -60,7 +87,7 @@ func (f *file) unexported() *bitset.BitSet {
 // one, with those pieces. It returns nil if there is none.
 func (n *neighbour) exportsFor() (*file, *bitset.BitSet) {
 	for _, v := range n.views {
-		if !n.outside || !v.wants || v.file.entry.share == nil || v.file.route() != nil {
+		if !n.outside || !v.wants || !v.file.steersExports() || v.file.route() != nil {
 			continue
 		}
 		if pieces := v.file.unexported(); pieces.Any() {
@@ -72,7 +99,7 @@ func (n *neighbour) exportsFor() (*file, *bitset.BitSet) {
 
 // wastesExport reports whether a request would use the rack's link for a piece that can wait.
 func (n *neighbour) wastesExport(f *file, piece int) bool {
-	if !n.outside || f.entry.share == nil || f.unexported().Test(uint(piece)) {
+	if !n.outside || !f.steersExports() || f.unexported().Test(uint(piece)) {
 		return false
 	}
 	first, _ := n.exportsFor()
@@ -86,7 +113,7 @@ func (k *rack) lacksExportSlot(n *neighbour) bool {
 		return false
 	}
 	v := n.view(n.asked)
-	if v == nil || v.file.entry.gateways < 2 {
+	if v == nil || v.file.entry.gateways < 2 || v.file.entry.exporter {
 		return false
 	}
 	free := max(minSlots/2, k.slots.allSlots()/float64(v.file.entry.gateways))

@@ -50,6 +50,9 @@ type entry struct {
 	place, gateways uint
 	serial          uint32 // as in wire.Bringing
 	hoard           hoard
+	// Until appointed, the coordinator has made this node the only exporter in its rack, or else another machine.
+	appointed time.Time
+	exporter  bool
 	// abroad are the pieces that have crossed the rack's link; see export.go.
 	abroad  bitset.BitSet
 	exports bool // as in wire.Bitfield

@@ -135,6 +135,9 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	n.partner = n.partner || v.partner()
 	f.invalidatePicks()
 	switch {
+	case v.leftToExporter(s.now):
+		s.decline(v)
+		return
 	case !v.wanted() && !v.wants:
 		s.dropView(v)
 		return

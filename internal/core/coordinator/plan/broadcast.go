@@ -41,7 +41,10 @@ const (
 type broadcast struct {
 	release uint64
 	send    func(wire.Addr, wire.Message)
+	report  func(Ending) // or nil
 	phase   phase
+	// began is when the plan began to run, and now the time of the last Flush.
+	began, now time.Time
 	// files are the plannable files that somebody waits for.
 	files []*availability.File
 	// racks are in the order in which they first asked, and none is empty.
@@ -103,7 +106,7 @@ func (b *broadcast) asks(h *availability.Holding) {
 	switch {
 	case b.phase == ended, b.closed, b.places[h.Member] != nil:
 	case h.Held().None() && b.underWay():
-		b.end()
+		b.end("a machine asked late", h.Member.Addr)
 	default:
 		b.admit(h.Member)
 	}
@@ -183,7 +186,10 @@ func (b *broadcast) members() (places []*place) {
 }
 
 // end leaves the release to the mesh.
-func (b *broadcast) end() {
+func (b *broadcast) end(cause string, machine wire.Addr) {
+	if b.phase == running && b.report != nil {
+		b.report(Ending{Members: len(b.places), Lasted: b.now.Sub(b.began), Cause: cause, Machine: machine})
+	}
 	for _, p := range b.members() {
 		if p.planned() {
 			b.send(p.Addr, &wire.Plan{Release: b.release})
@@ -217,14 +223,14 @@ func (b *broadcast) review(now time.Time) {
 		case !p.Present():
 			b.remove(now, p)
 		case p.Uplink.Slow:
-			b.end()
+			b.end("a machine's uplink is slow", p.Addr)
 			return
 		case !b.closed:
 			b.closed = !slices.ContainsFunc(b.files, waits)
 		}
 	}
 	if (len(b.racks) == 0 && b.phase != ended) || (b.closed && b.phase == gathering) {
-		b.end()
+		b.end("every machine has stopped", wire.Addr{})
 	}
 }
 
@@ -239,7 +245,7 @@ func (b *broadcast) chooseHolders(load func(*availability.Member) int) {
 		}
 	}
 	if len(holders) == 0 || len(b.racks) == 0 {
-		b.end()
+		b.end("no sound machine has all the files", wire.Addr{})
 		return
 	}
 	slices.SortFunc(holders, func(x, y *availability.Member) int {
@@ -262,12 +268,12 @@ func (b *broadcast) chooseHolders(load func(*availability.Member) int) {
 
 // changeTop puts other machines, and if possible another rack, at the top of the trees. If that is no faster, the limit is the
 // holder or its rack's link. Otherwise the slow part now lags where it is, which ends the plan.
-func (b *broadcast) changeTop() {
+func (b *broadcast) changeTop(witness *availability.Member) {
 	if b.topChanged {
 		return
 	}
 	if !slices.ContainsFunc(b.racks, (*rack).dependent) { // No link between racks needs the plan.
-		b.end()
+		b.end("a machine's port was mostly idle", witness.Addr)
 		return
 	}
 	b.topChanged, b.changed = true, true

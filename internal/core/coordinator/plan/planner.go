@@ -22,13 +22,23 @@ import (
 // Planner has the broadcasts of one site.
 type Planner struct {
 	send       func(wire.Addr, wire.Message)
+	ended      func(Ending)
 	broadcasts []*broadcast // in the order in which they were first asked for
 	byRelease  map[uint64]*broadcast
 }
 
-// New returns a planner that sends its plans to members with the given function.
-func New(send func(wire.Addr, wire.Message)) *Planner {
-	return &Planner{send: send, byRelease: map[uint64]*broadcast{}}
+// Ending says why a plan has ended before its release was complete.
+type Ending struct {
+	Members int
+	Lasted  time.Duration
+	Cause   string
+	// Machine is the one that the cause speaks of, if it speaks of one.
+	Machine wire.Addr
+}
+
+// New returns a planner that sends its plans to members with one function, and reports their ends to another, which may be nil.
+func New(send func(wire.Addr, wire.Message), ended func(Ending)) *Planner {
+	return &Planner{send: send, ended: ended, byRelease: map[uint64]*broadcast{}}
 }
 
 // Reported takes a holding that has just been reported.
@@ -47,7 +57,7 @@ func (p *Planner) Reported(h *availability.Holding) {
 }
 
 func (p *Planner) add(release uint64) *broadcast {
-	b := &broadcast{release: release, send: p.send, places: map[*availability.Member]*place{}}
+	b := &broadcast{release: release, send: p.send, report: p.ended, places: map[*availability.Member]*place{}}
 	p.broadcasts, p.byRelease[release] = append(p.broadcasts, b), b
 	return b
 }
@@ -62,10 +72,12 @@ func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire
 	switch b := p.byRelease[complaint.Release]; {
 	case b == nil || b.phase != running || b.places[m] == nil:
 		p.send(m.Addr, &wire.Plan{Release: complaint.Release})
-	case complaint.Trouble == wire.LeftPlan, complaint.Trouble == wire.RackLags && !b.farAhead(b.places[m]):
-		b.end()
+	case complaint.Trouble == wire.LeftPlan:
+		b.end("a machine's link to a parent lagged, or a stripe stopped for long, or the machine was paused", m.Addr)
+	case complaint.Trouble == wire.RackLags && !b.farAhead(b.places[m]):
+		b.end("a machine in the holder's rack lagged", m.Addr)
 	case complaint.Trouble == wire.SlowSource:
-		b.changeTop()
+		b.changeTop(m)
 	case complaint.Trouble == wire.StripeStopped:
 		b.suspect(now, slices.Concat(b.places[m].ancestors(0), b.places[m].ancestors(1)))
 	}
@@ -100,9 +112,10 @@ func (p *Planner) load(holder *availability.Member) (count int) {
 // Flush sends the members whose parents have changed their new plans.
 func (p *Planner) Flush(now time.Time) {
 	for _, b := range p.broadcasts {
+		b.now = now
 		b.judgeSuspects(now)
 		if b.phase == gathering && b.changed && b.worthPlanning() {
-			b.phase = running
+			b.phase, b.began = running, now
 		}
 		if b.phase == running && b.changed && b.mayRearrange(now) {
 			b.chooseHolders(p.load)
