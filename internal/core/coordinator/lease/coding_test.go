@@ -124,3 +124,19 @@ func TestTheOriginDoesNotRaceAnImportOnceTheSlackIsSpent(t *testing.T) {
 		t.Errorf("the origin was asked %d times", fetches)
 	}
 }
+
+// A published release has no origin.
+func TestSeveralMembersImportAFileThatHasNoOrigin(t *testing.T) {
+	p := newPair(wanRate)
+	p[1].hold(p[1].members[0], key, 0, key.Layout().Pieces())
+	for _, m := range p[0].members {
+		m.wants[key] = wire.Want{Release: 1}
+		p[0].hold(m, key, 0, 0)
+	}
+	p.pass(time.Minute)
+	for _, m := range p[0].members {
+		if held := m.held[key]; !held.All() {
+			t.Errorf("%s has %d of %d pieces", m.Addr, held.Count(), held.Len())
+		}
+	}
+}

@@ -113,7 +113,7 @@ func (p *plan) wanting(n *need) *bitset.BitSet {
 
 // wholeOnly reports whether the file has to come in one response, from its start.
 func (p *plan) wholeOnly(n *need) bool {
-	if (!n.unranged && !n.origin.IgnoresRange(p.now)) || n.lent || n.lacking.None() || p.underway(n) {
+	if n.origin == nil || (!n.unranged && !n.origin.IgnoresRange(p.now)) || n.lent || n.lacking.None() || p.underway(n) {
 		return false
 	}
 	paid := n.budget.Paid
