@@ -46,7 +46,7 @@ Once the origin has been asked for such a file, a second request passes the boun
 
 | Change | What it gains by itself |
 |---|---|
-| The lease of a file under 8 MiB is sent only to a fetcher that has reported since it was drafted. The question goes out with the replicas' copy. | A machine that is already silent gets no lease. The window before the request was up to 1.1 s, or 20 s in a large site, and is now a round trip. It does not show in the table, whose victims are mostly fetching already. |
+| A lease is sent only to a fetcher that has reported since it was drafted. The question goes out with the replicas' copy. | A machine that is already silent gets no lease. The window before the request was up to 1.1 s, or 20 s in a large site, and is now a round trip. It does not show in the table, whose victims are mostly fetching already. |
 | The replicas' copy names the fetcher of each lease. A successor forgets the lease once that fetcher has reported. | `TestLeasesThatWereNeverSentHoldUpNoPull` passes, where it waited for a minute. |
 | Tiny files fill one fetcher before the next gets any, at first to 32 leases or seven slots. | Any machine: 11 of 12 runs over 4 s became 3. A replica: 11 became none. |
 | The coordinator takes no lease in the quarter second after others were given a listing. It has each listing first, and used to get `config.json`. | The coordinator: 1 of 12 became none. |
@@ -56,8 +56,9 @@ Once the origin has been asked for such a file, a second request passes the boun
 1,500 files of 20 KiB took 5.4 to 8.0 s against 4.8 to 6.1. So a fetcher is now filled only to eight leases, and to a quarter of its uplink. In the simulation that gives back a little: 4 of 12 runs wait, where 2 did.
 The first form is in 5fb03c88. I have not timed the second on real daemons.
 
-The report was at first asked for before every lease. Then 300 real daemons that lose three coordinators took 62.7 s on 14 cores, against 53.8 s for 53a59376, in one run each. The simulation shows no difference, and the swarm had changed too.
-The origin idled while a wave of pieces spread, which is when a fetcher's answer waits behind its uploads, so larger files now do without it. **I have not shown that this was the cause.**
+**An open doubt.** 300 real daemons that lose three coordinators took 62.7 s on 14 cores, against 53.8 s for 53a59376, in one run each. The simulation shows no difference, and the swarm had changed too.
+The origin idled while a wave of pieces spread, which is when a fetcher's report waits behind its uploads. 19b166f0 asks for the report only where a file is under 8 MiB. I had no idle machine to time that,
+and three schedules of `TestARackGoesOnWithoutAllItsGateways` then missed their limits, so it was taken out again.
 
 Not built:
 

@@ -5,15 +5,12 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
-	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
-	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 )
 
 // A machine that has fallen silent is missed only after a second or more. If it were sent a lease meanwhile, nobody could tell
-// afterwards whether it had asked the origin, and those pieces would cost slack or a wait. So a draft for a file with little slack
-// is sent only to a fetcher that has just been heard. The coordinator asks for a report while the replicas confirm the draft. A draft
-// whose fetcher does not answer is withdrawn when that counts as silent, and costs nothing. Larger files do without, since the answer
-// can wait behind the fetcher's uploads.
+// afterwards whether it had asked the origin, and those pieces would cost slack or a wait. So a draft on the origin is sent only to
+// a fetcher that has just been heard. The coordinator asks for a report while the replicas confirm the draft, which adds no
+// round trip. A draft whose fetcher does not answer is withdrawn when that counts as silent, and costs nothing.
 
 const (
 	// sameMoment allows for the report that set off the round, which may have come in the batch of inputs before it.
@@ -28,8 +25,7 @@ const (
 // awaitsFetcher reports whether a lease is a draft whose fetcher has to show that it is running.
 func (l *lease) awaitsFetcher(now time.Time) bool {
 	heard := l.to.Reported
-	scarce := budget.Slack(l.Key.Size) < uplink.MinSlots*l.Key.Layout().PieceLength
-	return l.draft() && l.fetches() && scarce && (l.granted.Sub(heard) > sameMoment || now.Sub(heard) > staleAfter)
+	return l.draft() && l.fetches() && (l.granted.Sub(heard) > sameMoment || now.Sub(heard) > staleAfter)
 }
 
 // UnheardFetchers calls ask for each member that must report before its drafts can be sent.
