@@ -29,6 +29,10 @@ A hub has no packs, so a fetcher makes each from its files. The danger is a file
 A plain lock at the coordinator would have left out `--origin-rate`, pauses and the budget that is written ahead. So a pack is leased like any file, and the coordinator is told what is in it.
 A lease stores nothing until all its files have come. If it fails, those that came are stored as a smaller pack.
 
+At first those files waited in memory, so a kill lost them: the hub sent 259 of 600 files twice. That broke the promise that a kill costs nothing that was verified.
+Each file is now written at its place in the unfinished pack, with no claim and no sync, and the next start checks those bytes and stores the files.
+The same kill then costs 126 files, of the 128 requests that were under way. A separate spool file would have needed its own marks, room and removal.
+
 ## Wrong guesses
 
 - **The transfer was not the larger part.** With packs, it took 2.4 s of 6.9. The listing took 3 s to be looked up, cross the socket as JSON and be recorded, and the last check of the folder 1.4 s.

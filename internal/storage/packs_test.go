@@ -214,3 +214,16 @@ func TestAPowerCutOrAnErrorAtAnyStepLosesNoPackedFile(t *testing.T) {
 		}
 	}
 }
+
+func TestStashedFilesAreCheckedAgainAndNeverClaimed(t *testing.T) {
+	p, s := newSamplePack(), openStore(t, vfs.OS{}, t.TempDir())
+	f := openFile(t, s, p.table.Key()) // It stays open, as at a kill.
+	stash := slices.Clone(p.whole[:len(p.whole)-len(p.table.Tail())-1]) // The last file is cut short.
+	stash[p.table.Start()]++                                            // And the first is wrong.
+	stash[len(stash)-1]++
+	check(t, f.Stash(stash, 0))
+	files, contents, resumable := s.Stashed(t.Context(), p.table.Key())
+	if resumable || !slices.Equal(files, p.table[1:len(p.table)-1]) || !bytes.Equal(contents[0], p.files[1].data) {
+		t.Errorf("got %v, and resumable is %v", files, resumable)
+	}
+}

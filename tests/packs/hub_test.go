@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -123,6 +124,35 @@ func TestADaemonThatIsStoppedKeepsWhatItsPacksHaveBrought(t *testing.T) {
 	n.Boot()
 	wait()
 	wantSentOnce(c, fileCount/6) // Those are the requests under way, at worst.
+}
+
+func TestAKillCostsNoFileOfAPackThatHadCome(t *testing.T) {
+	secret := newRepo(dataset)
+	secret.Access, secret.Tokens = hub.Private, []string{"hf_secret"}
+	c := cluster.New(t, 1<<20, secret)
+	n := c.Serve(1)[0]
+	owner := at(n).With("HF_TOKEN=hf_secret")
+	first := owner.Command("kettle", "pull", dataset, "--to", "first")
+	c.Must(first.Start())
+	c.Await("the hub sends", func() bool { return c.Hub.Sent(cluster.Site) > fileCount*fileSize/2 })
+	n.Kill()
+	c.Must(first.Process.Kill())
+	_ = first.Wait()
+	n.Boot()
+	if public, _ := filepath.Glob(filepath.Join(n.Data, "marks", "*.p*")); len(public) > 0 {
+		t.Errorf("the files that were kept are no longer private: %v", public)
+	}
+	owner.Run(0, "kettle", "pull", dataset, "--to", "second")
+	c.Holds(filepath.Join(n.Home, "second"), dataset)
+	var again int
+	for _, sent := range c.Hub.Counters(cluster.Site).Files {
+		if sent > fileSize*13/10 { // A lookup reads the first byte of a private file.
+			again++
+		}
+	}
+	if again > fetch.DefaultPackRequests { // Those are the requests under way, at worst.
+		t.Errorf("the hub has sent %d files again", again)
+	}
 }
 
 func TestPacksOutlastTheirCoordinatorAndTheirFetcher(t *testing.T) {

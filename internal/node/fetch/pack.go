@@ -42,6 +42,7 @@ type packRun struct {
 }
 
 // copyPack is copyRun for a pack. It stores no piece until it has all, so that a lease that fails leaves only whole files.
+// Meanwhile it stashes each file, in case the process is killed. A stash that fails costs only that.
 func (f *Fetcher) copyPack(ctx context.Context, job Job, ret *wire.Return) error {
 	whole, release := storage.PackBuffer(job.Key.Size)
 	defer release()
@@ -52,6 +53,8 @@ func (f *Fetcher) copyPack(ctx context.Context, job Job, ret *wire.Return) error
 	if r.table.Key() != job.Key || job.Audit {
 		return errcode.New(errcode.Invalid, "this pack cannot be read from the origin")
 	}
+	head := r.table.Head()
+	_ = job.File.Stash(head, 0)
 	err := r.gather(ctx)
 	if err == nil {
 		err = r.store()
@@ -60,6 +63,7 @@ func (f *Fetcher) copyPack(ctx context.Context, job Job, ret *wire.Return) error
 	if err != nil {
 		ret.Bytes = min(r.received, job.Bytes()-1)
 		ret.Wasted = r.received - r.salvage()
+		_ = job.File.Stash(make([]byte, len(head)), 0) // The files are stored now, and must not come back once they are removed.
 	}
 	return err
 }
@@ -86,7 +90,7 @@ func (r *packRun) gather(ctx context.Context) error {
 			running.Go(func() {
 				defer inFlight.Release(max(size, minRequest))
 				defer r.PackRequests.Release(1)
-				if !r.read(requests, row, r.whole[start:][:size]) {
+				if !r.read(requests, row, start) {
 					stop()
 				}
 			})
@@ -96,13 +100,16 @@ func (r *packRun) gather(ctx context.Context) error {
 	return cmp.Or(r.err, ended)
 }
 
-// read fetches one file, and reports whether it is right.
-func (r *packRun) read(ctx context.Context, row int, into []byte) bool {
+// read fetches the file that starts at an offset of the pack, and reports whether it is right.
+func (r *packRun) read(ctx context.Context, row int, offset int64) bool {
 	file := r.job.Packed[row]
+	into := r.whole[offset:][:file.Key.Size]
 	body := r.open(ctx, Job{Lease: wire.Lease{Key: file.Key, Count: 1}, Location: file, Token: r.job.Token}, 0, file.Key.Size)
 	_, err := io.ReadFull(body, into)
 	if body.close(); err == nil && !storage.IsContent(ctx, file.Key, into) {
 		err = errcode.New(errcode.Corrupt, "the origin has sent a file that does not match its digest")
+	} else if err == nil {
+		_ = r.job.File.Stash(into, offset)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -67,6 +67,30 @@ func (l *leases) salvage(sl *slot, table pack.Table, contents [][]byte) error {
 	return nil
 }
 
+// rescueStashed is salvage for the leases that ended with the last process. It runs before the loop does.
+func (s *openFiles) rescueStashed() {
+	ctx := s.loop.Context()
+	for _, key := range s.store.Keys() {
+		if key.Kind != source.Pack || s.store.IsSealed(key) || slices.Contains(s.private.Owners(key), access.Unsettled) {
+			continue
+		}
+		table, contents, resumable := s.store.Stashed(ctx, key)
+		if len(table) == 0 {
+			continue
+		}
+		err := s.private.MarkPrivate([]source.Key{table.Key()}, s.private.Owners(key)...)
+		if err == nil {
+			_, err = s.store.PutPack(ctx, table, contents)
+		}
+		if err == nil && !resumable && table.Key() != key {
+			err = s.store.Remove(key)
+		}
+		if err != nil {
+			s.log.Warn("cannot keep some small files, which will be fetched again", "files", len(table), "error", err)
+		}
+	}
+}
+
 // PrivateElsewhere is [access.Ledger.PrivateElsewhere].
 func (t *Service) PrivateElsewhere(key source.Key, from access.Owner) bool {
 	return t.files.private.PrivateElsewhere(key, from)

@@ -99,6 +99,7 @@ func (t *Service) ForCollector() CollectorHost { return CollectorHost{t.cfg.Loop
 func (t *Service) Connect(c *core.Node, collector *gc.Collector, fetcher *fetch.Fetcher) {
 	t.loop.core, t.files.collector, t.leases.fetcher = c, collector, fetcher
 	t.wants.claimed = func(key source.Key) bool { return collector.Holds().Has(key) || t.cfg.Store.Reserved(key) }
+	t.files.rescueStashed()
 	t.cfg.Store.PackHooks.After = t.files.unpacked
 	t.files.reportStored()
 }
