@@ -48,6 +48,35 @@ With drafts, a step on 32 idle threads took 3.2 to 3.8 s in two runs of three, a
 A lone holder gives unsent pieces on one link only to a peer that has not proven its uplink, while another peer is taking them. Deltas are 3% of the bytes, and never prove an uplink. One receiver at a time had never met that rule.
 A receiver of deltas now says that it is proven. A new link also gets that verdict at once, in place of at the next tick; three noisy runs could not show that this second change gains anything.
 
+These are 53a59376 and 0acb9a5a in turn, with all three daemons on one virtual machine of 32 threads. The second build also has the faster deltas and the other work of that day, so the table does not show what drafts gain by themselves.
+Cells are the median seconds of a run's steps. In runs marked *, the host kept the machine's threads waiting for minutes in all.
+
+| 2% changed | 53a59376 | 0acb9a5a | One parallel copy |
+|---|---|---|---|
+| 3 GiB in 16 shards, until the follower has it | 2.98*, 3.18*, 2.00 | 2.87*, 1.77, 1.67 | 0.16 to 0.21 |
+| The same, until `publish` ends | 1.93*, 2.02*, 1.39 | 2.77*, 1.69, 1.59 | |
+| 2 GiB in one file, until the follower has it | 3.27*, 3.56*, 2.85 | 2.70*, 2.41, 2.27 | 1.1 to 1.3 |
+
+So a step takes about ten copies where it took twelve, and the aim was four. `publish` itself ends later here, since the follower now shares its cores.
+
+**What stands in the way is CPU.** The stages now overlap, but on one machine they share the same cores. The three daemons use 11.5 to 12 CPU seconds a GiB, against 12.5 before, and about 22 threads' worth at a time. Four copies would allow about 5.
+I had expected overlap to help more, from a prototype that needed 4.7. In CPU seconds a GiB, from profiles of three runs:
+
+| | Trainer | Keeper |
+|---|---|---|
+| SHA-256 | 0.8 | 0.55 |
+| Reading the original | 0.45 | |
+| Reading the base | 0.25 | 0.3 |
+| Making or applying the delta | 0.3 | 0.25 |
+| Making huge pages, and writing | not separated | 0.6 |
+| The read-back | 0.3 | 0.2 |
+| Allocation, collection and scheduling | 0.7 | 0.5 |
+| The loop | up to 0.2 | 0.2 |
+| All | 4.4 to 5.2 | 3.0 to 3.7 |
+
+Nothing is large, and what the prototype lacked is the work for each of 12,288 pieces of 256 KiB: messages, system calls and buffers. Most allocation refills pools that a collection has emptied.
+I have no figure for separate machines with fast links, where the overlap should count most.
+
 ## A door that was open already
 
 The first test that pulled an unbound publish by its identifier succeeded. Drafts were not the cause. A keeper fetched its copy as an ordinary pull, which saves the list of files, and a list is all that a pull by identifier needs.
