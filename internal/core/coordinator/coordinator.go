@@ -273,9 +273,9 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.lookups.Tick(now)
 	c.board.Tick(now)
 	c.tracker.RequestPages(c.send)
+	c.mesh.reviewExports(now, c.tracker.Wanted(), c.planner.Running)
 	c.sharer.Review(now, c.tracker.Wanted())
 	if c.mesh.sample(now, c.tracker.Wanted()) {
-		c.mesh.reviewExports(now, c.tracker.Wanted(), c.planner.Running)
 		c.prover.expire(now)
 		c.table.Book().ReviewStored()
 	}

@@ -35,7 +35,7 @@ type export struct {
 	failed bool
 }
 
-// reviewExports is called with each sample. A plan sends each piece out once by itself.
+// reviewExports is called at each tick. A plan sends each piece out once by itself.
 func (w *mesh) reviewExports(now time.Time, wanted []*availability.File, planned func(release uint64) bool) {
 	exports := map[*availability.Rack]*export{}
 	chosen := map[string]*availability.Member{} // One machine exports all the files, so that one set of links serves them.

@@ -24,9 +24,13 @@ func (s *Swarm) Export(m *wire.Export) {
 	}
 	f.entry.appointed, f.entry.exporter = s.now.Add(wire.ExportTerm), m.Exporter
 	for _, v := range slices.Clone(f.views) {
-		if v.leftToExporter(s.now) {
-			s.decline(v)
+		if !v.leftToExporter(s.now) {
+			continue
 		}
+		if n := v.neighbour; n.last.Key == f.key && n.link.Queued() > 0 { // The exporter would not know of the piece, and send it again.
+			s.Host.CancelUpload(n.link, n.last.ID)
+		}
+		s.decline(v)
 	}
 }
 
