@@ -102,7 +102,7 @@ The method is the same, on 250 other machines. The new build has planned trees, 
 | waiting for more pieces | 15% | 16% | | **41%** | **41%** | **34%** |
 | Cores in use: all; the last five | 60%; 71 to 87% | 58%; 84 to 89% | | 50%; 92% | 52%; 93% | 57%; 93% |
 
-No time went to the disk. The run with the fault has 2,903 pulls: the frozen racks and one whose records were not returned are left out.
+No time went to the disk. The run with the fault has 2,903 pulls: the frozen racks, and one that missed the common start, are left out.
 
 **The trees gained nothing here.** The medians are the same without racks, and the site of racks shows the mesh's signature unchanged: the holder's rack is complete after 8 to 11 s,
 overdrives its uplink, and all others then crawl at 8 MB/s of 16. The simulation had given 1.06 for this shape. The build did not log why a plan ends, so I infer that it ended in the first seconds.
