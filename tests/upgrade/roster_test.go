@@ -55,7 +55,7 @@ func TestTheFirstStartAfterAnUpgradeNeedsNoNameServer(t *testing.T) {
 		return strings.Contains(string(roster), other.Listen)
 	})
 	n.Stop()
-	settings := config.Settings{Data: n.Data, Site: cluster.Site, Listen: n.Listen, Hub: c.Hub.URL(cluster.Site)}
+	settings := config.Settings{Data: n.Data, Site: cluster.Site, Listen: n.Listen, Hub: c.Hub.URL(cluster.Site), Memory: config.DefaultMemory}
 	settings.Join, settings.KeyFile = []string{"seed.invalid:7400"}, filepath.Join(n.Home, "key")
 	if _, err := settings.Resolve(t.Context(), noNames{}, netip.Addr{}); err != nil {
 		t.Error(err)
