@@ -4,7 +4,7 @@
 
 ## The problem
 
-A late machine took 1.7 times as long as 16 curls for a release of shards, and 2.4 times for the same bytes in one file. The goal was 1.25 for both, and 1.5 CPU seconds a GiB for the receiver.
+A late machine took 1.6 to 1.7 times as long as 16 curls for a release of shards, and 2.6 times for the same bytes in one file. The goal was 1.25 for both, and 1.5 CPU seconds a GiB for the receiver.
 **Both goals were missed.** One file is now as fast as shards, and the rest is explained below.
 
 Unless noted, both ends share an idle virtual machine of 32 Zen 3 threads, on loopback and tmpfs, with 6 GiB of fresh bytes and one holder. Every copy was compared. CPU is in seconds a GiB.
@@ -55,7 +55,7 @@ A real daemon outlived both during a pull of 3 GiB: five truncations ended in a 
 
 Mapped pages count as the process's resident memory, although they are the file's. Unmapping after each write interrupts every core, for 0.25 CPU. Unmapping each run once it is full left 800 MiB
 mapped for shards, since pieces come out of order. So the process notes the huge pages that it has touched, and sheds them together at 64 MiB, or after 20 ms.
-My first version let every goroutine shed a set of its own at once, and reached 1,135 MiB. The peak is now about 300 MiB at full speed, against 150 to 180, and all of the difference is shared.
+My first version let every goroutine shed a set of its own at once, and reached 1,135 MiB. My second made the read-back queue behind the one set, so its readers again shed what they have passed. The peak is now about 300 MiB at full speed, against 150 to 180, and all of the difference is shared.
 
 ## Shards in turn
 
@@ -74,6 +74,34 @@ One file cannot hide its read-back at all, which must follow the sync of its las
 
 On XFS, on a loop device with 14 busy Zen 5 threads, 3 GiB took 5.1 s before and 4.6 after in shards, and 3.9 and 3.6 as one file, beside 2.7 for curls. Those are the better of two noisy runs; the worse were 7.2, 6.5, 7.6 and 7.4.
 A delivery there is a reflink, which is read from the disk a second time.
+
+## From a fast origin
+
+Pieces from the origin mostly arrive before their place in the whole-file hash is known, so the hash reads them again. I meant to chain them in the receive buffers, and did not build that.
+It needs one lease at a time for each file, at the speed of the hash. A real origin gives a tenth of that on a connection, and a chain that has once fallen behind does not catch up on busy cores.
+The hash now reads huge pages where they lie, which saves the copy and a goroutine.
+
+| | 16 shards, s | CPU | One file of 3 GiB, s | CPU |
+|---|---|---|---|---|
+| 16 curls, from a server that uses `sendfile` | 0.66, 0.60, 0.56, 0.66 | 1.4 | | |
+| 53a59376 | 1.16, 1.18, 1.15, 1.22 | 3.25 | | |
+| The other changes | 1.16, 1.13, 1.19, 1.30 | 2.94 | 2.46, 2.52, 2.49 | 2.66 |
+| **And the hash in place** | 1.12, 1.27, 1.31, 1.29 | 2.80 | 2.30, 2.29, 2.41 | 2.27 |
+
+One file gains 7%. Shards save CPU, but not time, and may have lost some: an earlier batch gave 1.34, 1.28 and 1.15 s against 1.20, 1.09 and 1.16. The goal of 1.5 times curl is missed.
+SHA-256 takes 1.2 of the CPU there, and the lab's hub takes 0.85 of the same cores, where curl's server takes 0.2.
+
+## The result
+
+`kettle-lab speed --work late --holders 1 --size 6GiB --warm`, against 53a59376:
+
+| | Before, s | Receiver's CPU | After, s | Receiver's CPU |
+|---|---|---|---|---|
+| 16 curls | 0.74, 0.67, 0.66 | | | |
+| 16 shards | 1.12, 1.09, 1.04 | 2.62 | 1.13, 1.03, 1.06 | 2.45 |
+| One file, in another batch | 1.73, 1.68, 1.72 | 2.39 | 1.04, 1.07, 1.04 | 2.12 |
+
+The gains that shards showed under the switches did not survive as time.
 
 ## The newest Go
 
