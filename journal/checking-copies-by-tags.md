@@ -43,3 +43,6 @@ A check [waited 25 ms](a-head-start-for-a-publish.md) for jobs that start togeth
 | No wait | 0.186, 0.178, 0.180 | 0.26, 0.27, 0.33 |
 
 On ext4 the eight took 1.3 to 1.5 s for 3 GiB either way. A delivery now waits until no other has come for 6 ms, and for 30 at most.
+
+With that, eight took 0.18 s, against 0.23, 0.17 and 0.18 at 53a59376. But one `run` took 0.19, 0.18 and 0.17, against 0.16, 0.17 and 0.18. I blame the read-back's
+[queueing to shed its pages](one-file-from-many-cores.md#faults-and-resident-memory), which has since been undone, and have not timed that.
