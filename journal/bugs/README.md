@@ -762,3 +762,4 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Leases that piled up before an ignored range](leases-that-piled-up-before-a-refused-range.md): after an ignored range, a release has one draft at a time.
 - [Copies that cannot be saved](copies-that-cannot-be-saved.md): the breaches of the origin bound that remain, and why.
 - [Seeds that were only expected](seeds-that-were-only-expected.md): `--bootstrap-expect` was met by seeds that had never answered.
+- [An import without an origin](an-import-without-an-origin.md): choosing an importer asked the health of an origin that a published file does not have.
