@@ -39,3 +39,34 @@ Separate network namespaces, on a busy machine, with `--memory 64MiB`. The worst
 | Eight ranks, each with an eighth of every matrix by rows or columns | 1.010 copies on the link | 1 |
 | An eighth of the layers, in runs of 8 MiB | 1.041 of the bytes wanted | 1 |
 | Cold: 192 MiB in 12 shards from a hub at 16 MiB/s | 12.12 s and 1.000 copies, the first tensor after 3.2 s | 12.0 s, and 1.0 for a shard |
+
+With the daemon killed about 1,000 times and stopped about 140 times during loads (`STREAM_KILLS=1150`), no tensor was wrong or missing. distilgpt2 and all-MiniLM-L6-v2 gave the same output by stream as from files.
+
+## Speed on loopback
+
+`tests/streams/speed.py --runs 3 stream pull runai`: 4.01 GB in the shapes of Llama 8B, copied into parameters that exist already. The source and the reader share 14 virtual cores of a Zen 5, and other work
+was running on that machine. Each run has a new daemon.
+
+| | Seconds | CPU s/GiB: source | Daemon | Program |
+|---|---|---|---|---|
+| **Stream** | 1.40, 1.52, 1.38 | 1.3 | 1.9 | 0.3 |
+| `pull` to ext4, then `load_file` | 3.66, 2.71, 2.67 | 1.2 | 2.3 to 3.1 | 0.4 |
+| Run:ai Model Streamer 0.19, from versitygw on tmpfs, with no TLS and no check | 2.19, 1.38, 1.39 | 0.9 | | 2.4 to 3.7 |
+
+So a stream takes 0.38 to 0.56 of a pull and a load, and not the 0.35 that was the aim. It is about level with Run:ai's. It reaches 2.9 GB/s, and not 10.
+
+**The cores are the limit.** The stream's 13 CPU seconds need 0.93 s on 14 cores. A profile of an earlier run, with the sibling threads of those cores busy:
+
+| CPU s/GiB | Holder | Reader's daemon | On an idle core |
+|---|---|---|---|
+| System calls: the file and the socket | 0.72 | 0.66 | |
+| AES-GCM | 0.37 | 0.42 | |
+| Piece hash and digest link, in one pass | | 0.61 | [0.30](midstates.md) |
+| The copy to the program | | 0.17 | |
+| All else | 0.11 | 0.35 | |
+
+At 3.5 CPU seconds a GiB, 10 GB/s needs 33 such cores for both ends, and 20 GB/s needs 41 on the reader alone. What would bring that down, none of it tried:
+
+- the holder could encrypt straight from a mapping of the file, which saves one of its two kernel copies;
+- the standard library's AES-GCM works on 128 bits at a time, where this processor can do 512;
+- `load_into` could skip its copy if the parameters lived in the shared memory, or took it by DMA to a GPU.
