@@ -53,6 +53,8 @@ was running on that machine. Each run has a new daemon.
 | `pull` to ext4, then `load_file` | 3.66, 2.71, 2.67 | 1.2 | 2.3 to 3.1 | 0.4 |
 | Run:ai Model Streamer 0.19, from versitygw on tmpfs, with no TLS and no check | 2.19, 1.38, 1.39 | 0.9 | | 2.4 to 3.7 |
 
+A second set gave 1.41, 1.51 and 1.48 s; 3.46, 2.77 and 3.14; and 1.45, 1.66 and 1.64. No idle machine and no GPU was timed.
+
 So a stream takes 0.38 to 0.56 of a pull and a load, and not the 0.35 that was the aim. It is about level with Run:ai's. It reaches 2.9 GB/s, and not 10.
 
 **The cores are the limit.** The stream's 13 CPU seconds need 0.93 s on 14 cores. A profile of an earlier run, with the sibling threads of those cores busy:

@@ -112,6 +112,8 @@ class Release:
         """
         state = dict(state)  # The copier relies on this to keep the values alive.
         found: set[str] = set()
+        owners: dict[object, str] = {}
+        twins: list[tuple[str, str, Any]] = []
 
         def choose(name: str, shape: tuple[int, ...]) -> Choice:
             if name not in state:
@@ -130,6 +132,10 @@ class Release:
                 if into.is_meta:
                     raise ValueError(f"{tensor.name} has no memory; call to_empty")
                 into = into.detach()
+            owner = owners.setdefault(place(into), tensor.name)
+            if owner != tensor.name:  # Two copies into one place could give a mixture.
+                into = into.clone() if is_torch(into) else into.copy()
+                twins.append((owner, tensor.name, into))
             if tensor.extent.size <= BLOCK:
                 yield (tensor, into), tensor
                 return
@@ -145,6 +151,13 @@ class Release:
                 del buffer
         finally:
             copier.finish()
+        for owner, name, value in twins:
+            first = state[owner]
+            if not ((first == value) | (first != first) & (value != value)).all():  # noqa: PLR0124
+                raise ValueError(
+                    f"{owner} and {name} are tied in the state dict, but differ in "
+                    f"{self._target}; untie them, or leave one out"
+                )
         loaded = {place(state[name]) for name in found}
         absent = [
             n

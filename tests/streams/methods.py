@@ -108,6 +108,10 @@ with kettle.open(target, timeout=60) as release:
         release.load_into({"absent": torch.zeros(1), "scalar": torch.tensor(0)})
     with raises(ValueError, "(3000, 1100)"):
         release.load_into({"large": torch.zeros(1100, 3000)})
+    tied = dict.fromkeys(list(second)[2:4], torch.zeros(3, dtype=torch.int64))
+    with raises(ValueError, "are tied"):
+        release.load_into(tied)
+    release.load_into(dict.fromkeys(tied, torch.zeros(0)), lambda *_: (0, 0, 0))
     with raises(ValueError, "no memory"):
         release.load_into({"large": torch.zeros(3000, 1100, device="meta")})
     unfinished = release.tensors(framework="pt")
