@@ -217,7 +217,7 @@ func TestAPowerCutOrAnErrorAtAnyStepLosesNoPackedFile(t *testing.T) {
 
 func TestStashedFilesAreCheckedAgainAndNeverClaimed(t *testing.T) {
 	p, s := newSamplePack(), openStore(t, vfs.OS{}, t.TempDir())
-	f := openFile(t, s, p.table.Key()) // It stays open, as at a kill.
+	f := openFile(t, s, p.table.Key())                                  // It stays open, as at a kill.
 	stash := slices.Clone(p.whole[:len(p.whole)-len(p.table.Tail())-1]) // The last file is cut short.
 	stash[p.table.Start()]++                                            // And the first is wrong.
 	stash[len(stash)-1]++
