@@ -14,7 +14,7 @@ import (
 
 const (
 	// bulkBudget is the memory that all links together may spend on large messages,
-	// from their headers until they have been acted on. Small ones never wait for it.
+	// from their headers until they have been acted on. Small ones never wait for it. One that may need more takes it all.
 	bulkBudget = wire.MaxMessage + 64<<20
 	// A large message must bring bulkStep bytes in each bulkGrace.
 	bulkGrace = 10 * time.Second
@@ -50,7 +50,7 @@ func (r *reader) readFrame() error {
 }
 
 func (r *reader) readBulk(frame byte, length int) error {
-	t, cost := r.link.transport, int64(length+wire.MaxFootprint(length))
+	t, cost := r.link.transport, min(int64(length+wire.MaxFootprint(length)), bulkBudget)
 	if err := t.bulk.Acquire(r.link.ctx, cost); err != nil {
 		return err
 	}

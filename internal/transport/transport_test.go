@@ -379,3 +379,15 @@ func TestADialAfterCloseStartsNothing(t *testing.T) {
 		t.Error("the handler was called after Close")
 	}
 }
+
+func TestAMessageThatMayNeedMoreThanTheWholeBudgetIsRead(t *testing.T) {
+	_, holder, near, _ := request(t, 0)
+	const length = 24 << 20
+	if length+wire.MaxFootprint(length) <= bulkBudget {
+		t.Fatal("the message is too short to show anything")
+	}
+	near.Send(&wire.ReplicateBudget{Stored: &wire.StoredFiles{Added: make(wire.Fingerprints, length)}})
+	if got, _ := expect[*wire.ReplicateBudget](holder); len(got.Stored.Added) != length {
+		t.Errorf("%d bytes came", len(got.Stored.Added))
+	}
+}
