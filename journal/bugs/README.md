@@ -763,3 +763,4 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Copies that cannot be saved](copies-that-cannot-be-saved.md): the breaches of the origin bound that remain, and why.
 - [Seeds that were only expected](seeds-that-were-only-expected.md): `--bootstrap-expect` was met by seeds that had never answered.
 - [An import without an origin](an-import-without-an-origin.md): choosing an importer asked the health of an origin that a published file does not have.
+- [Shards that the index does not name](shards-that-the-index-does-not-name.md): a stream trusted shards by their names, and missed one that was absent.

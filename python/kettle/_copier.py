@@ -27,6 +27,8 @@ class Copier:
 
     def copy(self, tensor: Tensor, buffer: Any, into: Any) -> None:
         """Begin to copy a buffer into an array of the tensor's shape."""
+        if not tensor.extent.size:
+            return
         source = tensor.array(buffer, framework(into))
         ends = addresses(into, source)
         if ends is None and is_torch(into):

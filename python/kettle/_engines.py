@@ -46,7 +46,8 @@ def weights(
 ) -> Iterator[tuple[str, Any]]:
     """Yield the torch tensors that an engine would read from the release's folder."""
     folder = f"{subfolder.strip('/')}/" if subfolder else ""
-    include = [folder + pattern for pattern in patterns or ["*"]]
+    is_narrowed = folder or patterns  # If not, a missing shard is an error.
+    include = [folder + pattern for pattern in patterns or ["*"] if is_narrowed]
     release = open(target, include=include)
     # Subfolders hold other models, unless an index or a pattern leads to them.
     nested = [path for path in release.files if "/" in path.removeprefix(folder)]

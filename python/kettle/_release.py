@@ -196,7 +196,10 @@ class Release:
                 wanted.extents += [(label, p.extent) for label, p in divide(part)]
             return wanted
 
-        return self._read(choose_shards(self._target, self.files, self.read), plan)
+        shards = choose_shards(
+            self._target, self.files, self.read, unfiltered=not self._options
+        )
+        return self._read(shards, plan)
 
     def _read(
         self, paths: Sequence[str], plan: Callable[[str, int], Planner]
@@ -242,16 +245,32 @@ class Release:
 
 
 def choose_shards(
-    target: str, files: Collection[str], read: Callable[[str], bytes]
+    target: str,
+    files: Collection[str],
+    read: Callable[[str], bytes],
+    *,
+    unfiltered: bool = False,
 ) -> list[str]:
-    """Return the files with the model. A repository may have other forms of it."""
+    """Return the files with the model. A repository may have other forms of it.
+
+    If `files` is unfiltered, it must have all the shards that the index names, or none.
+    """
     shards = [path for path in files if path.endswith(".safetensors")]
-    if INDEX in files and not all(s.startswith("model-") for s in shards):
+    count = len(shards)
+    series = {f"model-{n + 1:05}-of-{count:05}.safetensors" for n in range(count)}
+    if INDEX in files and set(shards) != series:  # A full series needs no index.
         try:
             named = set(json.loads(read(INDEX))["weight_map"].values())
         except (ValueError, KeyError, TypeError, AttributeError) as error:
             raise KettleError(INVALID, f"{INDEX} is not valid: {error}") from error
-        shards = [path for path in shards if path in named] or shards
+        present, absent = [p for p in shards if p in named], named.difference(files)
+        if unfiltered and present and absent:
+            raise KettleError(
+                NOT_FOUND,
+                f"{target} lacks {min(map(str, absent))}, which its index names; to read "
+                f"the other shards, exclude {INDEX}",
+            )
+        shards = present or shards
     if not shards:
         message = f"{target} has no safetensors file; use kettle.pull"
         raise KettleError(NOT_FOUND, message)

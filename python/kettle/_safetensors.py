@@ -81,7 +81,7 @@ class Tensor:
         step = math.prod(self.shape[dim + 1 :]) * TYPES[self.dtype].size
         length, stride = (stop - start) * step, self.shape[dim] * step
         rows = math.prod(self.shape[:dim])
-        if length == stride:
+        if stop - start == self.shape[dim]:
             return self
         extent = Extent(self.extent.offset + start * step, length, stride, rows)
         shape = (*self.shape[:dim], stop - start, *self.shape[dim + 1 :])

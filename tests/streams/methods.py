@@ -136,6 +136,31 @@ assert os.waitpid(worker, 0)[1] == 0
 twice = kettle.open(target, include="*.safetensors")
 with raises(kettle.KettleError, "choose the files", 2), twice:
     list(twice.tensors(framework="pt"))
+
+with kettle.open(add({"a.safetensors": save({"a": torch.zeros(4, 0)})})) as release:
+    release.load_into({"a": numpy.zeros((4, 0), "f4")})
+    assert dict(release.tensors(lambda *_: (0, 1, 3)))["a"].shape == (2, 0)
+
+# The index decides, whatever the shards are called.
+INDEX = "model.safetensors.index.json"
+shards = {
+    f"model-0000{n}-of-00002.safetensors": name for n, name in [(1, "a"), (2, "b")]
+}
+indexed = {path: save({name: torch.ones(1)}) for path, name in shards.items()}
+indexed[INDEX] = json.dumps({"weight_map": {n: p for p, n in shards.items()}}).encode()
+stale = save({"a": torch.zeros(1), "c": torch.zeros(1)})
+with kettle.open(add(indexed | {"model-00001-of-00003.safetensors": stale})) as release:
+    assert {n: t.item() for n, t in release.tensors()} == {"a": 1, "b": 1}
+del indexed["model-00002-of-00002.safetensors"]
+partial = add(indexed)
+with (
+    raises(kettle.KettleError, "lacks model-00002", 3),
+    kettle.open(partial) as release,
+):
+    list(release.tensors())
+with kettle.open(partial, exclude=INDEX) as release:
+    assert [name for name, _ in release.tensors()] == ["a"]
+
 shard = files["model-1.safetensors"]
 for content in b"", shard[:5], shard[:-1], shard + b".", b"\xff" * 99, shard[:9] + b"?":
     broken = kettle.open(add({"model.safetensors": content, "config.json": b"{}"}))
