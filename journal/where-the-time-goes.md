@@ -127,3 +127,8 @@ In the rehearsal on six machines, the worker that was also the second keeper cam
 **Runs that were spoilt.** My schedule ran late once, so the new build's first short run and first steps are not counted, and its run of 4 GiB was lost. The cause is a finding of its own.
 One machine that pulled alone from the hub, through a cap of 1 Gbit/s that drops packets, got about 15 MB/s, and dozens of its leases failed with "the origin has stopped sending".
 A later pull of 384 MiB in the same way took 8 s. The old build was not tried under that cap.
+
+## The third question, before the third run
+
+The mesh now lets one holder export for its rack, the holders have shares, and the coordinator logs why a plan ends. The simulation was wrong about this shape once already.
+Does the site of 249 racks gain on real machines, and what ends its plan?
