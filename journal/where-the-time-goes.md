@@ -132,3 +132,29 @@ A later pull of 384 MiB in the same way took 8 s. The old build was not tried un
 
 The mesh now lets one holder export for its rack, the holders have shares, and the coordinator logs why a plan ends. The simulation was wrong about this shape once already.
 Does the site of 249 racks gain on real machines, and what ends its plan?
+
+## The third table: 2dc43343
+
+The same method, on 250 other machines again. Each case ran once, and no byte was wrong. The old build was not run on these machines, so the comparison with the tables above is between different hardware.
+
+| 50% / 90% / the last | 2,987 in racks, one holder | 2,915, with the fault |
+|---|---|---|
+| Limit | 25.2 | 25.2 |
+| **Worst wait, over the limit** | 57.0, **2.26** | 45.1, **1.79** |
+| Files listed | 0.4 / 0.5 / 1.3 | 0.8 / 0.9 / 1.2 |
+| First piece reported | 1.5 / 1.8 / 4.1 | 1.8 / 2.0 / 2.3 |
+| Half of the bytes | 21.5 / 21.8 / 34.6 | 22.0 / 22.3 / 24.0 |
+| Verified | 44.0 / 44.4 / 57.0 | 44.5 / 44.8 / 45.1 |
+| *Until 90% had finished:* link receiving | 65% | 65% |
+| computing, with the link idle | 2% | 1% |
+| waiting for more pieces | **31%** | **31%** |
+| Cores in use | 52% | 44% |
+
+The last 12.6 s of the first run belong to one machine, whose cores were 94% busy. In that run the median daemon received 1.14 copies.
+
+**The plan ended after 1.2 to 1.3 s, both times**, and the log gives the cause: "a machine in the holder's rack lagged". So the trees have still not carried a release on real machines at this size,
+and these figures are the mesh's, with exporters.
+
+**The median fell to 1.75 times the limit**, from 1.88, 2.10 and 2.20 in the earlier runs. That is in the right direction, but one run on other machines does not prove that the exporters did it.
+The holder's rack still offers 19 to 27 MB/s to an uplink of 16, and racks lose about a fifth of their packets. The links here drop what exceeds their rate, and the simulation's links share it
+without loss. That difference is my guess for why the simulation gives 1.06. The next step is local: one rack behind a link that drops, in namespaces, with a plan that outlives one slow machine.
