@@ -1,5 +1,7 @@
 # Shards that the index does not name
 
+Found by: streaming odd repositories through real daemons.
+
 `kettle.open` did not read `model.safetensors.index.json` if every shard's name began with `model-`, which saved one request. Odd repositories on real daemons showed three results of that:
 
 - A stray `model-mtp.safetensors` gave tensors that are no part of the model.
