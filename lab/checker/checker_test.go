@@ -181,6 +181,25 @@ func TestOriginBound(t *testing.T) {
 	})
 }
 
+// A spot machine has the site's only copy.
+func TestASpotHolderIsDeadAfterThreeSecondsOfTotalSilence(t *testing.T) {
+	lone := func(r run) run {
+		r.Nodes[0].Spot = true
+		return r.fault(history.Wipe, 15*s, 15*s, "a1", "a2")
+	}
+	expect(t, map[string]func(run){
+		"cut off briefly":           func(r run) { lone(r).fault(history.Cut, 20*s, 23*s, "a0").refetch(23*s, size) },
+		"fetched too soon":          func(r run) { lone(r).fault(history.Cut, 20*s, 40*s, "a0").refetch(21*s, size) },
+		"paused":                    func(r run) { lone(r).fault(history.Pause, 20*s, 40*s, "a0").refetch(24*s, size) },
+		"every machine is cut off":  func(r run) { lone(r).fault(history.Cut, 20*s, 40*s, siteA...).refetch(24*s, size) },
+		"a lasting machine is gone": func(r run) { lone(r).fault(history.Cut, 20*s, 40*s, "a0").refetch(24*s, size); r.Nodes[0].Spot = false },
+	}, checker.OriginBound)
+	expect(t, map[string]func(run){
+		"cut off":             func(r run) { lone(r).fault(history.Cut, 20*s, 40*s, "a0").refetch(24*s, size) },
+		"on the smaller side": func(r run) { lone(r).fault(history.Split, 20*s, 40*s, "a0").refetch(24*s, size) },
+	})
+}
+
 // A daemon leaves its site as soon as it is told to stop, and its process may end seconds later. Its grace runs from the signal.
 func TestAStoppedHolderIsGoneFromItsGraceUntilItIsBack(t *testing.T) {
 	stop := func(r run, nodes ...string) run {

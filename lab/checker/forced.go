@@ -91,7 +91,9 @@ func (h *holders) blockedUntil(f history.Fault, bytes int64) time.Duration {
 	switch {
 	case bytes <= 0:
 	case f.Kind.Silences():
-		lasts = h.silence()
+		for _, node := range f.Victims {
+			lasts = max(lasts, h.deadAfter(node, f))
+		}
 	case f.Kind == history.Throttle && f.Up > 0:
 		lasts = time.Duration(float64(bytes) / float64(f.Up*int64(len(f.Victims))) * float64(time.Second))
 	}

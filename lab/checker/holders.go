@@ -16,6 +16,8 @@ const (
 	DeadAfterSilence = 60 * time.Second
 	// DeadAfterExit applies to a node that has left, or whose process has ended, with the same exception.
 	DeadAfterExit = 10 * time.Second
+	// spotSilence applies to a spot machine that is cut off from the rest of its site.
+	spotSilence = 3 * time.Second
 
 	// slackFrom is the size from which a file's slack has room for a piece.
 	slackFrom = 7 << 18
@@ -77,6 +79,17 @@ type absence struct{ from, to time.Duration }
 
 func (h *holders) silence() time.Duration { return cmp.Or(h.x.DeadAfter, DeadAfterSilence) }
 
+// deadAfter returns how long a fault must silence a node before it is dead. A paused spot machine still accepts connections, and
+// the short time needs a coordinator that has the rest of the site.
+func (h *holders) deadAfter(node string, f history.Fault) time.Duration {
+	n := h.x.Node(node)
+	remains := func(other history.Node) bool { return other.Site == n.Site && !slices.Contains(f.Victims, other.Name) }
+	if n.Spot && f.Kind != history.Pause && slices.ContainsFunc(h.x.Nodes, remains) {
+		return min(h.silence(), spotSilence)
+	}
+	return h.silence()
+}
+
 func (h *holders) absences(node string) (all []absence) {
 	lives := h.x.LivesOf(node)
 	for i, life := range lives {
@@ -97,7 +110,7 @@ func (h *holders) absences(node string) (all []absence) {
 		}
 	}
 	for _, f := range h.x.FaultsOf(node) {
-		switch {
+		switch silence := h.deadAfter(node, f); {
 		case !f.Concerns(h.file.SHA256):
 		case f.Kind == history.Remove:
 			all = append(all, absence{f.At, f.Until})
@@ -105,11 +118,11 @@ func (h *holders) absences(node string) (all []absence) {
 			all = append(all, absence{f.At, forever})
 		case f.Kind == history.FillDisk, f.Kind == history.Cancel: // pieces in flight are dropped
 			all = append(all, absence{f.At, f.At})
-		case !f.Kind.Silences() || f.Until-f.At <= h.silence():
+		case !f.Kind.Silences() || f.Until-f.At <= silence:
 		case f.Kind == history.Pause && h.file.Size >= slackFrom: // nobody knows of what it had not reported
-			all = append(all, absence{f.At + h.silence(), f.At + h.silence()})
+			all = append(all, absence{f.At + silence, f.At + silence})
 		default:
-			all = append(all, absence{f.At + h.silence(), f.Until})
+			all = append(all, absence{f.At + silence, f.Until})
 		}
 	}
 	return all

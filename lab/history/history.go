@@ -67,6 +67,8 @@ type Node struct {
 	Listen string `json:"listen"`
 	// IP is the address that the hub sees. It is set only if no other node has it.
 	IP string `json:"ip,omitempty"`
+	// Spot is set if the daemon ran with --spot.
+	Spot bool `json:"spot,omitempty"`
 	// Up and Down are the rates of the node's own link, in bytes a second. Zero means uncapped.
 	Up   int64 `json:"up,omitempty"`
 	Down int64 `json:"down,omitempty"`

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -229,6 +230,7 @@ func (r *run) record() *history.History {
 	}
 	for i, m := range r.machines {
 		node := history.Node{Name: m.Name, Site: m.Node.Site, Listen: m.Node.Listen.String()}
+		node.Spot = slices.Contains(m.Node.Flags, "--spot")
 		node.Up = r.rates.node[i].Up
 		node.Down = r.rates.node[i].Down
 		node.Received, node.Sent = m.Traffic()
