@@ -270,6 +270,7 @@ func (w *world) reviewLives(s *place) {
 			l.heard, l.dead, l.left = w.now, false, false
 			l.under, l.disturbed, l.spared = nil, false, false
 		} else {
+			l.disturbed = l.disturbed || vanished
 			m.watchPause()
 		}
 		// A leaver that restarts behind a cut has not returned.

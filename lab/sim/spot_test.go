@@ -75,3 +75,12 @@ func TestFetchingAgainStopsWhenASpotMachineReturns(t *testing.T) {
 		t.Errorf("it cost %.2f copies; error: %v", r.WorstRatio, r.Err)
 	}
 }
+
+// A spot machine on the smaller side is dead, and not merely paused, however the site is cut.
+func TestASpotMachineOnALosingSideCostsOneCopy(t *testing.T) {
+	shatter := fault(sim.Shatter, 30, 45)
+	shatter.Groups = [][]int{{0, 1, 2, 3}, {4}}
+	if r := sim.Run(onlyCopyOnSpot(0, shatter), nil); r.Err != nil || r.WorstRatio != 2 {
+		t.Errorf("it cost %.2f copies; error: %v", r.WorstRatio, r.Err)
+	}
+}
