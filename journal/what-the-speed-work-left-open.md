@@ -1,0 +1,48 @@
+# What the speed work left open
+
+Trees, drafts, quick deltas, streams and packs were built side by side, and most of their targets are not met yet. Their own entries have the figures. This one lists, for each, what was never tried and what to do next, in order.
+
+## Not under the recorded check
+
+The audit and the random trials have no workload with drafts (files of 4 MiB or more), shares (parts of 64 MiB or more), streams, or packs of hundreds of files.
+The simulation never draws a file without an origin, which is how a crash of the coordinator got past it.
+
+## Broadcast
+
+1. On 3,000 real daemons a plan ends after 1.2 s, because one machine lags ([the third table](where-the-time-goes.md)). A plan has to outlive that.
+2. The simulation's links lose no packets, and it gives 1.06 where real machines give 1.75. Reproduce a rack behind a dropping link locally before another run at scale.
+3. With 3,000 askers the listing takes 0.4 to 1.3 s, and the first piece comes a second later. Each answer encodes the listing again, at the coordinator and at the leader. Profile a coordinator at that size.
+
+## Steps
+
+1. On one machine a step is bound by the processor: about 12 s for each GiB over three daemons, where four copies allow 5. The receiver's hash, write and read-back are the floor.
+2. Keep bases open and mapped (7% of the processor). Run two hash chains on one goroutine (0.44 against 0.70 s for each GiB). Read the publisher's copy back through a mapping.
+3. After a release that the ports limited, most members are deprioritised as fetchers, and two take all the leases of the next.
+4. Drafts do not cross sites. There are no kernels for arm64. A base on a slow disk was never tried.
+
+## Streams
+
+1. No GPU has run `load_into` or `publish_tensors`. `tests/streams/speed.py --device cuda` is ready.
+2. Files that are keyed by their address always go through the store. A cold load fetches every shard whole, whatever is selected.
+3. Readers with different sets of experts take 2.9 times the floor in the simulation. Form rows by wanted set, and let a slow relay give up its seat.
+4. A mount would use `files.File.ReadAt` and `Expect`. The helpers' cache should become part of the window.
+
+## The data path
+
+1. On XFS, with `--copy`, and to another disk, a release is read twice: by the node's read-back, and by the check of the copy. The first could be skipped when the caller checks its own copy. That changes a promise.
+2. Reading a stripe back as soon as that stripe is synced would save up to 0.7 s of 3.9 for one file on ext4. That changes a promise too.
+3. The ramp costs 0.2 s of a pull of 1 s. A relay writes one large file on ext4 under the inode's lock.
+4. [Several disks](several-disks.md).
+
+## Packs
+
+1. A million files were never shown: making, adding and pulling them ran past 340 s, where 280 were expected. Commit c9c57c40 has a driver for that run.
+2. Packs share one connection with 16 requests, and both ends wait. The listing costs a serial second for 100,000 files.
+3. `add`, `verify`, `rm` and private marks still go file by file. One mark for a pack would halve `add`.
+
+## Faults and scale
+
+1. A lasting machine that goes silent while it fetches small files still costs 60 s.
+2. Losing four fifths of a site with its coordinator leaves the origin link idle for 16.8 s, against a target of 12. A lost new coordinator is noticed only after 6 s.
+3. From 125 holders, 5 TB take 8.2 s on a floor of 3.2, with a median of 4.0. My guess is that a starved member asks for peers only in its next report.
+4. 10,000 real daemons, and a real release of 1 TB, have not been run.
