@@ -20,15 +20,20 @@ type linkShare struct {
 	contested bool
 	// others is how many transfers the other releases may have at once.
 	others int
+	// peak is the highest rate since lifted, when the limit was last lifted. That happens now and then, or a low peak could
+	// confirm itself. A rate from before the contest may be out of date.
+	peak   float64
+	lifted time.Time
 }
 
 // adjust is called at each tick. It halves the other releases' transfers while the link is full, and adds one while it is not.
-func (l *linkShare) adjust(first uint32, contested bool, most int, rate, capacity float64) {
-	const full = 0.9
+func (l *linkShare) adjust(now time.Time, first uint32, contested bool, most int, rate float64) {
+	const full = 0.85
+	l.peak += max(rate-l.peak, 0) / 2 // One tick may count a burst.
 	switch {
-	case !l.contested:
-		l.others = most
-	case rate < full*capacity:
+	case !l.contested || now.Sub(l.lifted) > restTime:
+		l.others, l.peak, l.lifted = most, rate, now
+	case rate < full*l.peak:
 		l.others = min(l.others+1, most)
 	default:
 		l.others /= 2
@@ -50,11 +55,9 @@ type sharing struct {
 	firstLeft int64
 	// spared are as in the last wire.Spare.
 	spared []uint32
-	// received is how many bytes had come by the tick at counted. Peak is the highest rate since lifted, when the limit on the
-	// downlink was last lifted. That happens now and then, or a low peak could confirm itself.
-	received        int64
-	counted, lifted time.Time
-	peak            float64
+	// received is how many bytes had come by the tick at counted.
+	received int64
+	counted  time.Time
 }
 
 // Spare takes the releases that other holders can supply.
@@ -119,7 +122,7 @@ func (g *sharing) reviewUplink() {
 		return
 	}
 	contested := slices.ContainsFunc(g.neighbours, func(n *neighbour) bool { return taking(n) && n.release != first.release })
-	g.out.adjust(first.release, contested, int(g.slots.allSlots()), g.up.latest, g.up.rate)
+	g.out.adjust(g.now, first.release, contested, int(g.slots.allSlots()), g.up.latest)
 }
 
 // holdsUpload reports whether a neighbour must leave the uplink to the first release. None waits much over a second for that.
@@ -141,17 +144,13 @@ func (g *sharing) holdsUpload(n *neighbour) bool {
 func (g *sharing) reviewDownlink(files []*file, releases int) {
 	rate := float64(g.down.received-g.received) / g.now.Sub(g.counted).Seconds()
 	g.received, g.counted = g.down.received, g.now
-	if g.now.Sub(g.lifted) > restTime {
-		g.in.contested, g.peak, g.lifted = false, 0, g.now
-	}
-	g.peak = max(g.peak, rate)
 	var first *release
 	for _, f := range files {
 		if releases > 1 && f.wants() && (first == nil || f.release.left < first.left) && g.behind(f) {
 			first = f.release
 		}
 	}
-	g.in.adjust(first.tag(), first != nil, len(g.neighbours), rate, g.peak)
+	g.in.adjust(g.now, first.tag(), first != nil, len(g.neighbours), rate)
 	if first != nil {
 		g.firstLeft = first.left
 	}
