@@ -12,6 +12,9 @@ const (
 	MaxSpared = 64
 )
 
+// MuchShorter reports whether a release with so many bytes left goes before one with more, on a link that others depend on.
+func MuchShorter(left, other int64) bool { return left <= other/4 }
+
 // Pause has a member ask its peers for nothing of a release, while a much shorter one needs the same links.
 type Pause struct {
 	// Release is as in Want.

@@ -8,7 +8,8 @@ import (
 )
 
 // There is one rule for sharing a port, in either direction. The release with the least left goes first, and the others
-// have what it cannot use. On a holder's uplink, the releases that other holders can supply come last. Package
+// have what it cannot use. An uplink supplies other machines, each of which waits for its own release, so there a release must have
+// much less left, or it gets an equal share. On a holder's uplink, the releases that other holders can supply come last. Package
 // coordinator/share names those, and applies the rule to the links that no single node sees.
 //
 // TCP shares a link equally between connections, so a release goes first by there being fewer transfers of the others.
@@ -26,8 +27,8 @@ type linkShare struct {
 	lifted time.Time
 }
 
-// adjust is called at each tick. It halves the other releases' transfers while the link is full, and adds one while it is not.
-func (l *linkShare) adjust(now time.Time, first uint32, contested bool, most int, rate float64) {
+// adjust is called at each tick. It halves the other releases' transfers while the link is full, down to least, and adds one while it is not.
+func (l *linkShare) adjust(now time.Time, first uint32, contested bool, least, most int, rate float64) {
 	const full = 0.85
 	l.peak += max(rate-l.peak, 0) / 2 // One tick may count a burst.
 	switch {
@@ -38,6 +39,7 @@ func (l *linkShare) adjust(now time.Time, first uint32, contested bool, most int
 	default:
 		l.others /= 2
 	}
+	l.others = max(l.others, least)
 	l.first, l.contested = first, contested
 }
 
@@ -76,22 +78,12 @@ func (s *Swarm) Pause(m *wire.Pause) {
 	}
 }
 
-// before reports whether one neighbour's release goes before another's on the uplink. Askers differ in what they have left, so
-// the first keeps its place unless another has much less.
-func (g *sharing) before(a, b *neighbour) bool {
-	if a.release == b.release {
-		return false
-	}
+// outranks reports whether one neighbour's release goes before another's on the uplink, and does not merely share it.
+func (g *sharing) outranks(a, b *neighbour) bool {
 	if spared := slices.Contains(g.spared, a.release); spared != slices.Contains(g.spared, b.release) {
 		return !spared
 	}
-	margin := func(n *neighbour) float64 {
-		if g.out.contested && n.release == g.out.first {
-			return 0.75
-		}
-		return 1
-	}
-	return float64(a.left())*margin(a) < float64(b.left())*margin(b)
+	return wire.MuchShorter(a.left(), b.left())
 }
 
 // left returns about how many bytes the neighbour lacks of the release that it last asked for.
@@ -105,15 +97,26 @@ func (n *neighbour) left() (bytes int64) {
 }
 
 // reviewUplink finds the first of the releases that neighbours are taking. One that they can also get elsewhere does not count,
-// unless this node is downloading it too.
+// unless this node is downloading it too. Of releases that have about as much left, the one with the fewest takers is first,
+// and each of the others may have as many uploads.
 func (g *sharing) reviewUplink() {
-	var first *neighbour
-	taking := func(n *neighbour) bool { return !n.remote && (n.uploading || n.invited || !n.queued.IsZero()) }
+	takers, samples := map[uint32]int{}, []*neighbour{} // one of each release
 	for _, n := range g.neighbours {
-		if !taking(n) || n.slow || (first != nil && !g.before(n, first)) || (n.uploading && g.up.stalled(n)) {
+		if !n.remote && (n.uploading || n.invited || !n.queued.IsZero()) {
+			if takers[n.release]++; takers[n.release] == 1 {
+				samples = append(samples, n)
+			}
+		}
+	}
+	var first *neighbour
+	for _, n := range samples {
+		if len(samples) == 1 || n.slow || (n.uploading && g.up.stalled(n)) {
 			continue
 		}
-		if v := n.view(n.asked); (v != nil && v.file.wants()) || n.unsentFile() != nil {
+		if v := n.view(n.asked); (v == nil || !v.file.wants()) && n.unsentFile() == nil {
+			continue
+		}
+		if first == nil || g.outranks(n, first) || (!g.outranks(first, n) && takers[n.release] < takers[first.release]) {
 			first = n
 		}
 	}
@@ -121,8 +124,13 @@ func (g *sharing) reviewUplink() {
 		g.out.contested = false
 		return
 	}
-	contested := slices.ContainsFunc(g.neighbours, func(n *neighbour) bool { return taking(n) && n.release != first.release })
-	g.out.adjust(g.now, first.release, contested, int(g.slots.allSlots()), g.up.latest)
+	least := 0
+	for _, n := range samples {
+		if n != first && !g.outranks(first, n) {
+			least += takers[first.release]
+		}
+	}
+	g.out.adjust(g.now, first.release, true, least, int(g.slots.allSlots()), g.up.latest)
 }
 
 // holdsUpload reports whether a neighbour must leave the uplink to the first release. None waits much over a second for that.
@@ -150,7 +158,7 @@ func (g *sharing) reviewDownlink(files []*file, releases int) {
 			first = f.release
 		}
 	}
-	g.in.adjust(g.now, first.tag(), first != nil, len(g.neighbours), rate)
+	g.in.adjust(g.now, first.tag(), first != nil, 0, len(g.neighbours), rate)
 	if first != nil {
 		g.firstLeft = first.left
 	}

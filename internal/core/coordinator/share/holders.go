@@ -12,10 +12,11 @@ import (
 // fewHolders is the most holders that a release can have, and still be short of them.
 const fewHolders = 4
 
-// spareHolders gives each release that has few holders one of them for its own, those with the fewest first. A holder
+// spareHolders gives each release that has few holders one of them for its own, those with the fewest first, and then the longest. A holder
 // that some release has for its own is told to put last the releases that have another holder.
 func (s *Sharer) spareHolders(demands []*demand) {
 	demands = slices.Clone(demands)
+	slices.Reverse(demands)
 	holders := func(d *demand) []*availability.Holding { return d.lead.Tally().Sealed }
 	slices.SortStableFunc(demands, func(a, b *demand) int { return cmp.Compare(len(holders(a)), len(holders(b))) })
 	taken, spared := map[*availability.Member]bool{}, map[*availability.Member][]uint32{}

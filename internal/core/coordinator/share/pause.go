@@ -12,8 +12,6 @@ import (
 // stop. So a short release that is slow for its own reasons cannot hold a long one up.
 
 const (
-	// A release is paused only for one that is at most a shortFactor-th of what it has left.
-	shortFactor = 4
 	// leastPause is the least that is worth it. A pause may last for as long again, and pauseFactor times what the short release should take.
 	leastPause  = 250 * time.Millisecond
 	pauseFactor = 1.25
@@ -45,7 +43,7 @@ func (s *Sharer) reviewPauses(now time.Time, demands []*demand) {
 	})
 	for i, long := range demands {
 		for _, short := range demands[:i] {
-			if shortFactor*short.size <= long.size && s.mayPause(now, long, short) {
+			if wire.MuchShorter(short.size, long.size) && s.mayPause(now, long, short) {
 				s.considerPause(now, long, short)
 			}
 		}
@@ -80,7 +78,7 @@ func (s *Sharer) considerPause(now time.Time, long, short *demand) {
 	slices.Sort(rates)
 	rate, last := float64(rates[len(rates)/2]), hurried[len(hurried)-1]
 	left := short.left(last)
-	if rate == 0 || float64(left) < rate*leastPause.Seconds() || shortFactor*left > long.left(askers[0]) {
+	if rate == 0 || float64(left) < rate*leastPause.Seconds() || !wire.MuchShorter(left, long.left(askers[0])) {
 		return
 	}
 	tried := last.Reported.Sub(s.began[short.release])
