@@ -30,6 +30,14 @@ func TestAPlanReplacesMachinesThatStop(t *testing.T) {
 	}
 }
 
+func TestAPlanReplacesMachinesWhosePullsAreCancelled(t *testing.T) {
+	s := shortBroadcast(2)
+	for i := 0; i < len(s.Pulls); i += 5 {
+		s.Pulls[i].Cancel = 2 * time.Second
+	}
+	wantTarget(t, Workload{Scenario: s, Target: broadcastTarget})
+}
+
 // A tree is as slow as its slowest link, so a slow machine must end the plan wherever it is.
 func TestNoPlaceInAPlanLetsASlowMachineHoldUpTheRest(t *testing.T) {
 	for _, kind := range []Kind{SlowUpload, Throttle} {

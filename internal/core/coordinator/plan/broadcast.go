@@ -209,7 +209,7 @@ func (b *broadcast) worthPlanning() bool {
 	return len(b.places) >= minAskers && pieces >= minPieces
 }
 
-// review removes the members that have stopped. Those that have finished stay, to supply their children.
+// review removes the members that have stopped or given up. Those that have finished stay, to supply their children.
 func (b *broadcast) review(now time.Time) {
 	b.files = slices.DeleteFunc(b.files, func(f *availability.File) bool {
 		return !slices.ContainsFunc(f.Tally().Wants, func(w wire.Want) bool { return w.Release == b.release })
@@ -219,14 +219,16 @@ func (b *broadcast) review(now time.Time) {
 			h := p.Holding(f.Key)
 			return h != nil && h.Wants()
 		}
+		lacks := func(f *availability.File) bool { return !sealed(p.Member, f) }
+		waiting := slices.ContainsFunc(b.files, waits)
 		switch {
-		case !p.Present():
+		case !p.Present(), !waiting && slices.ContainsFunc(b.files, lacks):
 			b.remove(now, p)
 		case p.Uplink.Slow:
 			b.end("a machine's uplink is slow", p.Addr)
 			return
 		case !b.closed:
-			b.closed = !slices.ContainsFunc(b.files, waits)
+			b.closed = !waiting
 		}
 	}
 	if (len(b.racks) == 0 && b.phase != ended) || (b.closed && b.phase == gathering) {
