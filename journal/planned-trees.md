@@ -51,7 +51,29 @@ Where the 5.9 s went: 0.2 s until the holder's rack had an asker and its first p
 
 ## Results
 
-See the table in the next revision of this entry.
+Simulated, from commits between 5c0bdc44 and 1c208dd3. Faults strike three machines, one of them the first to ask.
+
+| 72 machines in six racks | 10 GB: mesh | Trees | 96 pieces: mesh | Trees |
+|---|---|---|---|---|
+| Healthy | 1.09 | **1.03** | 1.43 | **1.06** |
+| No racks | 1.08 | **1.02** | 1.32 | **1.04** |
+| Three holders | 1.10 | **1.04** | 1.36 | **1.06** |
+| Killed | 1.09 | **1.05** | 1.45 | **1.16** |
+| Coordinator killed | 1.12 | **1.06** | 1.40 | **1.16** |
+| Frozen | **1.09** | 1.11 to 1.24 | 1.44 | **1.33** |
+| Uplinks halve | **1.11** | 1.24 | **1.46** | 1.81 |
+| Uplinks fall to a tenth | 1.41 | 1.24 to 1.47 | **1.46** | 2.00 |
+| Uplinks at a tenth from the start | 1.66 | **1.38** | **1.50** | 1.94 |
+| Ports fall to a tenth | **1.15** | 1.38 | **1.47** | 1.84 |
+| Askers spread over half the floor | **1.22** | 1.33 | **1.44** | 1.65 |
+
+Ranges are over those commits. In the frozen run of 1.24 the coordinator also stepped down, for a cause that I did not find.
+
+The median of 60 racks behind thin links went from 2.18 to 1.07, and with two racks frozen from 2.10 to 1.38. 60 GB to 30 machines went from 1.05 to 1.02, and 400 machines on thin ports from 1.30 to 1.10.
+A second engineer drew 280 small releases with one or two faults each. The trees were over 30% slower in 91 and faster in 18, for a mean of 3.2 s against 2.8, with no wrong byte or hang. That was before cancelled pulls were handled.
+
+Real daemons on 14 cores of a shared machine, **one run each**: five racks of ten took 15.2 s on a floor of 13.2, and 5.5 s on a floor of 4.4. The mesh had taken 18.2 and 7.1 in an earlier measurement.
+Twenty machines that ask over three seconds took 13.3 s, against 12.8. When the machine had no idle core, every plan ended within seconds, so these figures need an idle one.
 
 ## Wrong guesses
 
@@ -64,6 +86,7 @@ See the table in the next revision of this entry.
 - **A tree can take in late askers**, which pass on the live pieces and fill their gaps afterwards. It works, but catching up looks like lag. 10 GB with askers spread over half the floor took 1.28,
   where the mesh takes 1.22. The plan now ends at an asker that comes after a sixteenth of the release.
 - **A lag that keeps pace with the other stripe is harmless.** Behind a slow way into a rack both stripes are slow and only one lags. Wrong names of racks then took 33 s where the mesh took 15.
+- **A parent can park any request.** A piece that was announced and then broken off may come only at the end. Three such requests filled a child's window, and stopped its stripe. Only real sockets showed it.
 - **Opening upload slots afresh after a hand-over** would restart the mesh faster: 1.30 against 1.28 (commit a63c5227).
 
 ## A slow machine at the top
@@ -82,9 +105,20 @@ that a mate has is brought in again. The verdict on its uplink did not help, bec
 The gateway now watches the pieces that it has brought and not passed on. If two stay for a whole review, while its uplink is full and sends under half of what it receives, it says so, and the others bring them again.
 After a hand-over that took 1.93 to 1.24. A rack whose only way in had an eighth of an uplink went from 8 times its floor to under 3.
 
+## One exporter for a rack
+
+On 2,987 real daemons the first trees ended at once, and the mesh took 2.2 times the floor again. Among so many, some member always lags. So the mesh needed its own cure: while few racks have a whole file, the coordinator
+appoints one exporter in each, and the other copies decline outsiders. The exporter sends each piece once before it repeats any.
+
+| Twelve holders behind one thin link | Simulated, floor 12.0 s | Real, floor 13.3 s, one run | Copies out of the rack, real |
+|---|---|---|---|
+| Before | 23.0 s | 28.5 s | 2.1 |
+| One exporter, appointed within 0.5 s | 15.4 s | 20.9 s | 1.6 |
+| Within 0.1 s, and the others break off | | 18.7 s | 1.3 |
+
 ## What stands in the way
 
 - **The hand-over.** When three uplinks halve at 10 GB, a tree loses 0.3 s while the lag is confirmed. The mesh then runs at 75% for 2.5 s, since all neighbours hold the same pieces. The pure mesh paid for that
   difference at its start, and has nothing more to pay. A plan that survives slow uplinks needs their load spread thinly over many machines, and two stripes are too coarse for that.
-- **The mesh still sends pieces out of a thin rack many times.** A plan avoids that, but a plan that ends falls back to it.
+- **One lagging link ends the plan for all.** A large site needs a way to move one machine or rack to the edge of the trees. The coordinator logs why each plan ended.
 - **Racks that nobody has named** are as before. A tree that ignores them crosses their links many times, lags, and ends.
