@@ -73,7 +73,8 @@ The median of 60 racks behind thin links went from 2.18 to 1.07, and with two ra
 A second engineer drew 280 small releases with one or two faults each. The trees were over 30% slower in 91 and faster in 18, for a mean of 3.2 s against 2.8, with no wrong byte or hang. That was before cancelled pulls were handled.
 
 Real daemons on 14 cores of a shared machine, **one run each**: five racks of ten took 15.2 s on a floor of 13.2, and 5.5 s on a floor of 4.4. The mesh had taken 18.2 and 7.1 in an earlier measurement.
-Twenty machines that ask over three seconds took 13.3 s, against 12.8. When the machine had no idle core, every plan ended within seconds, so these figures need an idle one.
+Twenty machines that ask over three seconds took 13.3 s, against 12.8. Those runs were of earlier commits. The last commit took 18.7 and 6.2 s at a load average over 200,
+and with no idle core every plan ended within seconds. **Three alternating runs on an idle machine have yet to be made.**
 
 ## Wrong guesses
 
@@ -121,4 +122,6 @@ appoints one exporter in each, and the other copies decline outsiders. The expor
 - **The hand-over.** When three uplinks halve at 10 GB, a tree loses 0.3 s while the lag is confirmed. The mesh then runs at 75% for 2.5 s, since all neighbours hold the same pieces. The pure mesh paid for that
   difference at its start, and has nothing more to pay. A plan that survives slow uplinks needs their load spread thinly over many machines, and two stripes are too coarse for that.
 - **One lagging link ends the plan for all.** A large site needs a way to move one machine or rack to the edge of the trees. The coordinator logs why each plan ended.
+  On 2,987 real daemons the plan ended after 1.2 s, twice, because a machine in the holder's rack lagged; see [where the time goes](where-the-time-goes.md). That rack was racing at the speed of its cores, and held nobody up.
+  The test for that, `farAhead`, wants one and a half times the next rack's pieces and 32 more, which the rack probably did not have yet.
 - **Racks that nobody has named** are as before. A tree that ignores them crosses their links many times, lags, and ends.
