@@ -4,7 +4,7 @@ Trees, drafts, quick deltas, streams and packs were built side by side, and most
 
 ## Not under the recorded check
 
-The audit and the random trials have no workload with drafts (files of 4 MiB or more), shares (parts of 64 MiB or more), streams, or packs of hundreds of files.
+The audit and the random trials have no workload with drafts (files of 4 MiB or more), shares (parts of 64 MiB or more), streams, aliases, or packs of hundreds of files.
 The simulation never draws a file without an origin, which is how a crash of the coordinator got past it.
 
 ## Broadcast
@@ -22,10 +22,17 @@ The simulation never draws a file without an origin, which is how a crash of the
 
 ## Streams
 
-1. No GPU has run `load_into` or `publish_tensors`. `tests/streams/speed.py --device cuda` is ready.
+1. No GPU has run `load_into`. `tests/streams/speed.py --device cuda` is ready.
 2. Files that are keyed by their address always go through the store. A cold load fetches every shard whole, whatever is selected.
 3. Readers with different sets of experts take 2.9 times the floor in the simulation. Form rows by wanted set, and let a slow relay give up its seat.
 4. A mount would use `files.File.ReadAt` and `Expect`. The helpers' cache should become part of the window.
+
+## Tensors and engines
+
+1. From a trainer's tensors to a worker's, the publish is 1.1 s of 1.3. Let the daemon send from the snapshot. Registering the snapshot with CUDA cut the pause from 0.145 to 0.040 s in one trial.
+2. No engine has run as a server, on a GPU, on several ranks or with quantized weights. Their test needs `ENGINES_PYTHON`, and CI skips it.
+3. `run --stream` fetches nothing until the engine asks, so an engine's imports do not overlap a cold download.
+4. No command shows which step each follower has. No Python test covers `HuggingFaceStorageWriter` with `--part` since the example changed.
 
 ## The data path
 
