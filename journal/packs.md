@@ -40,6 +40,10 @@ The same kill then costs 126 files, of the 128 requests that were under way. A s
 - **"22 files a second under `--wan-rate`" was not the link between the sites.** The first suspect was the origin link's rate: one small file that is asked back sets it to under 1 KB/s,
   and the spacing of leases then allows 20 files a second. That bug was real and is fixed, but the trial stayed as slow. Its stacks showed the cause.
   The stored files were private elsewhere, so the pull asked the whole fleet who owns each, one file at a time.
+- **A million files were not slow: they never arrived.** The addition ended, in 462 s on overloaded cores, with a flat profile. The pull never got its listing, and its machine lost its session every 1.25 s.
+  The coordinator's profile blamed repeated searches of the catalog and sorts of the stored files, and curing both changed nothing. `ss` then showed unread bytes at an idle member.
+  Raising the longest message to 256 MiB had let the memory that one may need exceed the transport's whole budget, so any of over 19 MiB waited for ever. Such a message now takes all of the budget,
+  and the pull takes 91 s. Neither of the other cures was kept.
 
 ## Measurements
 
@@ -55,7 +59,7 @@ From 30,000 to 300,000 files of 1,000 bytes, on a busy machine, a pull went from
 
 ## What is left
 
-- Making, adding and pulling a million files did not end in 340 s, where about 280 were expected. The slow step is not known.
+- A million files cost 7 GiB to add, and `status` and each start walk all of them.
 - A pull from a peer is still twenty times `cp`. Its packs share one connection with 16 requests, and both ends mostly wait. The listing takes another second.
 - `add` still makes and renames a mark for each file, which is half of its time. A private release has a mark for each file on every machine.
 - `verify`, `rm` and a pull into a folder that has the files still work file by file.
