@@ -12,6 +12,9 @@ The simulation never draws a file without an origin, which is how a crash of the
 1. On 3,000 real daemons a plan ends after 1.2 s, because one machine lags ([the third table](where-the-time-goes.md)). A plan has to outlive that.
 2. The simulation's links lose no packets, and it gives 1.06 where real machines give 1.75. Reproduce a rack behind a dropping link locally before another run at scale.
 3. With 3,000 askers the listing takes 0.4 to 1.3 s, and the first piece comes a second later. Each answer encodes the listing again, at the coordinator and at the leader. Profile a coordinator at that size.
+4. A plan that ends is slower than no plan ([the tables](planned-trees.md)). A machine that asks late ends it, so askers that trickle in pay for that, and a paused or cut-off coordinator costs it 2 s.
+   Make no plan while askers still arrive, and demote one slow machine or rack in place of ending the plan.
+5. A coordinator of 400 on a link of 1.2 MB/s gets nothing itself until it steps down, 40 s or more into the release. That was so before the trees too.
 
 ## Steps
 
@@ -53,3 +56,5 @@ The simulation never draws a file without an origin, which is how a crash of the
 2. Losing four fifths of a site with its coordinator leaves the origin link idle for 16.8 s, against a target of 12. A lost new coordinator is noticed only after 6 s.
 3. From 125 holders, 5 TB take 8.2 s on a floor of 3.2, with a median of 4.0. My guess is that a starved member asks for peers only in its next report.
 4. 10,000 real daemons, and a real release of 1 TB, have not been run.
+5. `kettle-lab sim replay 7320328 --spot --stored --racks --head 4` takes 2.0 copies, and 53a59376 did not. A coordinator that hears nobody wins a tie of one vote in two, and writes off every spot machine.
+   The promise exempts a split that cuts off a spot machine, but the simulation's judge does not. The trials draw no spot machines.

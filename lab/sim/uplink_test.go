@@ -57,12 +57,12 @@ func aroundAWeakSeed(seed int) sim.Scenario {
 	return s
 }
 
-// One schedule in sixteen is late, and any change to a message draws them afresh. So this judges their spread: over 5 of 24 are late
-// once in 400 draws.
+// One schedule in thirty is late, and any change to a message draws them afresh. So this judges their spread: over 4 of 24 are late
+// once in a thousand draws.
 func TestACoordinatorOnAWeakUplinkStepsDown(t *testing.T) {
 	floor := aroundAWeakSeed(0).Floor()
 	limit := floor * 13 / 10
-	_ = misses(t, spread{seeds: 24, late: 5, limit: limit, median: floor * 120 / 100, most: limit * 5 / 4}, aroundAWeakSeed)
+	_ = misses(t, spread{seeds: 24, late: 4, limit: limit, median: floor * 120 / 100, most: limit * 5 / 4}, aroundAWeakSeed)
 }
 
 // If the coordinator stayed, no run would end. One schedule in ten is late, and over 16 of 72 are late once in a thousand draws.
