@@ -46,7 +46,7 @@ The simulation never draws a file without an origin, which is how a crash of the
 
 ## Packs
 
-1. A million files were never shown: making, adding and pulling them ran past 340 s, where 280 were expected. Commit c9c57c40 has a driver for that run.
+1. A million files pull in 91 s, on 18 overloaded cores. `add` takes 462 s and 7 GiB, a restart after a kill 130 s, and `status` runs past its limit of 3 s.
 2. Packs share one connection with 16 requests, and both ends wait. The listing costs a serial second for 100,000 files.
 3. `add`, `verify`, `rm` and private marks still go file by file. One mark for a pack would halve `add`.
 
