@@ -57,6 +57,7 @@ func TestASpotMachineThatIsNotWhollySilentForThreeSecondsCostsNoCopy(t *testing.
 	for name, faults := range map[string][]sim.Fault{
 		"paused":                        {fault(sim.Pause, 30, 50, 4)},
 		"restarted":                     {fault(sim.Kill, 30, 34, 4)},
+		"restarted, and then cut off":   {fault(sim.Kill, 30, 34, 4), fault(sim.Split, 31.5, 33.4, 4)},
 		"briefly cut off":               {fault(sim.Split, 30, 31.8, 4)},
 		"cut off with the majority":     {fault(sim.Split, 30, 45, 0, 3)},
 		"while the coordinator is away": {fault(sim.Split, 30, 34, 4), fault(sim.Pause, 30.5, 33.5, 0, 1, 2)},
@@ -82,5 +83,14 @@ func TestASpotMachineOnALosingSideCostsOneCopy(t *testing.T) {
 	shatter.Groups = [][]int{{0, 1, 2, 3}, {4}}
 	if r := sim.Run(onlyCopyOnSpot(0, shatter), nil); r.Err != nil || r.WorstRatio != 2 {
 		t.Errorf("it cost %.2f copies; error: %v", r.WorstRatio, r.Err)
+	}
+}
+
+// The coordinator is deaf. It wins the tie of the two lasting machines, and hears none of the spot machines, which have the file.
+func TestACoordinatorThatWinsOnlyATieWritesOffNoSpotMachine(t *testing.T) {
+	s := sim.DrawStored(7320328)
+	s.Head = 4
+	if r := sim.Run(s.WithSpot().WithRacks(), nil); r.Err != nil {
+		t.Error(r.Err)
 	}
 }

@@ -41,7 +41,7 @@ func (r *Roster) refused(now time.Time, addr wire.Addr) {
 		if !m.exited() {
 			m.refusals.first = now
 		}
-		m.refusals.last = now
+		m.refusals.last, m.answered = now, now
 		r.retally(m)
 		r.coverage.restarted(addr)
 	}

@@ -122,6 +122,9 @@ func (r *Roster) winsTies() bool {
 // recount notes the loss and the return of the quorum.
 func (r *Roster) recount(now time.Time) {
 	r.forgetCounts()
+	if r.tally.voters > 0 && 2*r.tally.presentVoters == r.tally.voters {
+		r.tied = now
+	}
 	if r.hasMajority = r.majorityPresent(); !r.hasMajority {
 		r.lackedMajority = now
 	}

@@ -37,9 +37,11 @@ type Roster struct {
 	// hasMajority is majorityPresent as of the last recount, and lackedMajority is the last time that it was false.
 	hasMajority    bool
 	lackedMajority time.Time
-	minority       minorityState
-	edition        edition
-	coverage       Coverage
+	// tied is the last time that only half of the voters were present.
+	tied     time.Time
+	minority minorityState
+	edition  edition
+	coverage Coverage
 
 	// stamps has when each was last the roster's own, while there are unconfirmed changes.
 	stamps map[uint64]time.Time

@@ -20,7 +20,7 @@ const spotSilence = 3 * time.Second
 type watch struct {
 	// asked is when it was first asked for a report that has yet to come, or zero.
 	asked time.Time
-	// answered is when its machine was last seen to have accepted a probe, or sent part of a message.
+	// answered is when its machine was last seen to have accepted or refused a probe, or sent part of a message.
 	answered time.Time
 	// vanished is set from when a spot machine is written off until it joins again. Its presence is then Dead.
 	vanished bool
@@ -54,14 +54,15 @@ func (r *Roster) overdue(now time.Time, m *Entry) bool {
 }
 
 // hasVanished reports whether a member is a spot machine that has just been wholly silent for spotSilence. The coordinator must
-// have run and had its majority throughout, or the silence may be its own.
+// have run and had its majority throughout, or the silence may be its own. A tie that it has won does not do: a coordinator
+// that hears nobody wins one vote of two.
 func (r *Roster) hasVanished(now time.Time, m *Entry) bool {
 	if m.Present() || m.vanished || m.exited() || m.left || m.waived || !m.ignored.After(m.heard) || !m.ignored.After(m.answered) {
 		return false
 	}
 	since := now.Add(-spotSilence)
 	listened := r.agreed() && r.lackedMajority.Before(since) && r.awake.Before(since) && r.quorumHeardLately(now)
-	return listened && m.quietFor(now, spotSilence) && m.answered.Before(since) && r.isSpot(m)
+	return listened && r.tied.Before(since) && m.quietFor(now, spotSilence) && m.answered.Before(since) && r.isSpot(m)
 }
 
 // widenProbes has many more members probed at once while spot machines ignore their probes. An ignored probe costs one packet, and
