@@ -68,13 +68,14 @@ func (f *Fetcher) copyPack(ctx context.Context, job Job, ret *wire.Return) error
 	return err
 }
 
-// gather fetches the files that have bytes in the lease's pieces. It begins no more once one has failed.
+// gather fetches the files that have bytes in the lease's pieces. It begins no more once one has failed, but it finishes
+// those under way: the origin may have sent them already.
 func (r *packRun) gather(ctx context.Context) error {
 	requests, cut := context.WithCancel(context.WithoutCancel(ctx))
 	defer cut()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishPatience, cut) })()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishPatience, cut) })()
 	inFlight, first := semaphore.NewWeighted(packInFlight), r.job.Key.Layout().Offset(r.job.First)
 	var running sync.WaitGroup
 	var ended error
@@ -106,7 +107,7 @@ func (r *packRun) read(ctx context.Context, row int, offset int64) bool {
 	into := r.whole[offset:][:file.Key.Size]
 	body := r.open(ctx, Job{Lease: wire.Lease{Key: file.Key, Count: 1}, Location: file, Token: r.job.Token}, 0, file.Key.Size)
 	_, err := io.ReadFull(body, into)
-	if body.close(); err == nil && !storage.IsContent(ctx, file.Key, into) {
+	if body.close(); err == nil && !storage.IsContent(context.WithoutCancel(ctx), file.Key, into) {
 		err = errcode.New(errcode.Corrupt, "the origin has sent a file that does not match its digest")
 	} else if err == nil {
 		_ = r.job.File.Stash(into, offset)
