@@ -6,6 +6,7 @@
 package federation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -52,6 +53,7 @@ type Site struct {
 	attempts   int
 	link       wire.Link
 	asked      time.Time
+	heard      time.Time // when the last poll that it answered was sent, or else the first poll
 	pending    bool
 	polled     []source.Key
 	reachable  bool
@@ -144,6 +146,9 @@ func (s *Site) Reachable() bool { return s.reachable }
 // Unknown reports whether the first poll of the site is still under way.
 func (s *Site) Unknown() bool { return !s.reachable && s.trouble == "" }
 
+// Silence returns how long the site has answered no poll.
+func (s *Site) Silence(now time.Time) time.Duration { return now.Sub(s.heard) }
+
 // Availability returns what a reachable site has of a file, or nil if it has not been asked.
 func (s *Site) Availability(key source.Key) *Availability { return s.files[key] }
 
@@ -216,7 +221,7 @@ func (s *Site) ask(now time.Time, keys []source.Key) {
 		poll.Shunned = failing[:min(len(failing), wire.MaxShunned)]
 	}
 	s.link.Send(poll)
-	s.asked = now
+	s.asked, s.heard = now, cmp.Or(s.heard, now)
 	s.pending = true
 	s.polled = keys
 }
@@ -255,7 +260,7 @@ func (s *Site) Redirect(now time.Time, info *wire.CoordinatorInfo) {
 // Read takes the site's reply to a poll.
 func (s *Site) Read(b *wire.SiteStatus) {
 	s.pending = false
-	s.reachable = true
+	s.reachable, s.heard = true, s.asked
 	s.trouble = ""
 	s.attempts, s.detour.named = 0, wire.Addr{}
 	s.Rate = b.Rate

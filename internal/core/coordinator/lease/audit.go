@@ -42,6 +42,8 @@ type audit struct {
 	problem   *errcode.Error // why the origin last ended an audit, if it did
 	// troubled is set if the last audit at the origin failed, for whatever reason. Pieces may then come from another site.
 	troubled bool
+	// verdict is set once the origin's own bytes have been found wrong, while another site may still supply the file.
+	verdict *verdict
 	// guided is the member that has another site's piece hashes, and so would read only the wrong pieces from the origin.
 	guided *availability.Member
 }
@@ -71,6 +73,7 @@ func (p *plan) arrangeAudit(n *need) {
 		a.asked, a.failed = map[string]time.Time{}, map[wire.Addr]time.Time{}
 	}
 	p.followAudit(n)
+	p.reviewVerdict(n.Key, p.now)
 	w := wire.Lease{Key: n.Key, First: a.next, Count: n.Layout.Pieces() - a.next, Audit: true}
 	crosses := p.mayImport(n) || a.troubled
 	guided := slices.ContainsFunc(n.tally.Doubted, func(h *availability.Holding) bool {
@@ -87,7 +90,7 @@ func (p *plan) arrangeAudit(n *need) {
 	atOrigin := !remote || w.HashesOnly // by this lease, or by the member's next
 	// Another site is asked even while the origin is, which may never answer.
 	running := p.leasesOf[n.Key].running(func(l *lease) bool { return l.Audit && (!remote || l.imports() || (l.guided && !crosses)) })
-	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
+	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) || (a.verdict != nil && !remote) {
 		return
 	}
 	cheap := remote || (guided && n.budget.Affords(n.Layout.PieceLength))
@@ -216,8 +219,8 @@ func (p *plan) sealedRemotely(n *need) (wire.Addr, string) {
 	return wire.Addr{}, ""
 }
 
-// audited handles the end of an audit's lease. The file fails for the whole site only if the origin's own bytes are
-// wrong or have changed. After any other failure the audit is granted again, to another member if there is one.
+// audited handles the end of an audit's lease. The file fails for the whole site only if the origin's own bytes have
+// changed, or are wrong and no other site can supply them. After any other failure the audit is granted again, to another member if there is one.
 func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 	w := t.watch(l.Key)
 	a := &w.audit
@@ -243,7 +246,13 @@ func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 	switch why := ret.Problem; {
 	case why == nil:
 	case why.Kind == errcode.Corrupt || why.Kind == errcode.Changed:
-		t.fail(l.Key, why)
+		if why.Kind == errcode.Changed {
+			t.fail(l.Key, why)
+		} else {
+			a.verdict = &verdict{why: why, reached: now}
+			clear(a.asked)
+			t.reviewVerdict(l.Key, now)
+		}
 		if a.failed != nil {
 			a.failed[l.to.Addr] = now
 		}
@@ -258,7 +267,9 @@ func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 // auditStatus tells those who wait for a doubted file what is being done.
 func (n *need) auditStatus() string {
 	const looking = "the pieces do not add up to the origin's digest; the site is looking for the wrong one"
-	switch problem := n.watch.audit.problem; {
+	switch problem, verdict := n.watch.audit.problem, n.watch.audit.verdict; {
+	case verdict != nil:
+		return verdict.status()
 	case n.pause != nil:
 		return looking + ", but " + n.pause.String()
 	case problem != nil:

@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -50,6 +51,7 @@ type member struct {
 	wants  map[source.Key]wire.Want
 	leases []*wire.Lease
 	notice wire.Notice
+	failed *errcode.Error // the first problem of any notice
 	// credential is its token, for the files that it comes to want.
 	credential uint64
 	elsewhere  bool // its origin is not the hub
@@ -92,7 +94,7 @@ func (s *site) deliver(to wire.Addr, msg wire.Message) {
 	case *wire.Help:
 		m.dismissed = msg.End
 	case *wire.Notice:
-		m.notice = *msg
+		m.notice, m.failed = *msg, cmp.Or(m.failed, msg.Problem)
 	}
 }
 

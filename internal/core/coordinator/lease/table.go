@@ -10,7 +10,7 @@
 //     wrong pieces (provenance.go), and over the paths that work (paths.go);
 //   - it fills the origin link, choosing the file (origin.go), the pieces (offer.go), and then the fetcher (fetcher.go,
 //     uploaders.go), which has to show that it is running (watched.go);
-//   - it has a file with the wrong digest compared with the origin (audit.go);
+//   - it has a file with the wrong digest compared with the origin (audit.go), and fails it if no site can supply it (verdict.go);
 //   - it tells the members why a file is not moving (notice.go, holdup.go).
 //
 // Small files may be leased together, as a pack (packs.go).

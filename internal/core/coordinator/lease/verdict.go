@@ -1,0 +1,42 @@
+package lease
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// verdict is an audit's finding that the origin's own bytes do not match the file's digest. Another audit at the origin would
+// only cost another copy, so the file then comes from another site or not at all.
+type verdict struct {
+	why     *errcode.Error
+	reached time.Time
+	// awaited names a site that has sealed the file, or has yet to say whether it has.
+	awaited string
+}
+
+// reviewVerdict fails a file whose origin is wrong, once no other site is left to wait for. A site that is silent, or that has
+// the file and does not supply it, is given up after Config.GiveUpAfter.
+func (t *Table) reviewVerdict(key source.Key, now time.Time) {
+	a := &t.watch(key).audit
+	if a.verdict == nil {
+		return
+	}
+	for _, site := range t.cfg.Sites {
+		theirs := site.Availability(key)
+		mayHave := theirs == nil || theirs.Proving || theirs.Sealed()
+		if mayHave && max(site.Silence(now), now.Sub(a.verdict.reached)) < t.cfg.GiveUpAfter {
+			a.verdict.awaited = site.Name
+			return
+		}
+	}
+	t.fail(key, a.verdict.why)
+	a.verdict, a.retryAt = nil, now.Add(auditWait) // The members need time to end their wants.
+}
+
+func (v *verdict) status() string {
+	return fmt.Sprintf("the origin's bytes do not match its digest; waiting for site %q, which may have a sound copy, "+
+		"until --give-up-after has passed", v.awaited)
+}
