@@ -101,7 +101,8 @@ func (n *Node) revoke(id wire.LeaseID) {
 const isolationWait = 1500 * time.Millisecond
 
 // reviewIsolation ends the leases that would go on asking the origin although the node is cut off from its site. An audit
-// makes a request for each piece, and the site may have given it to another node. Other leases have made their only request.
+// makes a request for each piece, and a pack's lease for each file, and the site may have given them to another node.
+// Other leases have made their only request.
 func (n *Node) reviewIsolation() {
 	if len(n.leases) == 0 || n.election.Isolated() == "" {
 		n.inTouch = n.now
@@ -110,7 +111,7 @@ func (n *Node) reviewIsolation() {
 		return
 	}
 	for _, l := range slices.Clone(n.leases) {
-		if l.Site == "" && (l.Audit || !l.started) {
+		if l.Site == "" && (l.Audit || l.Key.Kind == source.Pack || !l.started) {
 			n.revoke(l.ID)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -36,23 +37,34 @@ func TestTheOriginIsNotAskedForWhatPeersHaveSuppliedMeanwhile(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffEndsItsAudit(t *testing.T) {
-	coordinator, key := wiretest.Addr(1), wiretest.Key(1, 64)
+	wantEndedByACut(t, wire.Lease{ID: 1, Key: wiretest.Key(1, 64), Count: 64, Audit: true})
+}
+
+func TestANodeThatIsCutOffEndsItsLeaseOnAPack(t *testing.T) {
+	key := wiretest.Key(1, 4)
+	key.Kind = source.Pack
+	wantEndedByACut(t, wire.Lease{ID: 1, Key: key, Count: 4})
+}
+
+func wantEndedByACut(t *testing.T, lease wire.Lease) {
+	t.Helper()
+	coordinator := wiretest.Addr(1)
 	p := newPausable(coordinator)
 	session := p.host.To(coordinator)
 	p.Receive(session, &wire.CoordinatorInfo{Coordinator: coordinator})
-	p.Want(key, wire.Want{Release: 1, Origin: true})
+	p.Want(lease.Key, wire.Want{Release: 1, Origin: true})
 	p.run(100 * time.Millisecond)
-	p.Receive(session, &wire.Lease{ID: 1, Key: key, Count: 64, Audit: true})
+	p.Receive(session, &lease)
 	p.host.pending = nil // It goes on until it is ended.
 	for range 20 {
 		p.Receive(session, &wire.Heartbeat{Members: 3})
 		p.run(200 * time.Millisecond)
 	}
 	if len(p.host.aborted) > 0 {
-		t.Fatal("the audit is ended while heartbeats come")
+		t.Fatal("the lease is ended while heartbeats come")
 	}
 	if p.run(2800 * time.Millisecond); len(p.host.aborted) == 0 {
-		t.Error("three seconds after the last heartbeat, the audit goes on")
+		t.Error("three seconds after the last heartbeat, the lease goes on")
 	}
 }
 

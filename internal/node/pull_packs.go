@@ -21,7 +21,7 @@ import (
 const (
 	// packPatience is how long the packs under way are waited for, while none of them moves.
 	packPatience = 4 * time.Second
-	// originPatience is the same for packs from the origin, which show no progress until all their files have come.
+	// originPatience is the same for packs from the origin. One that another machine fetches shows no progress until all its files have come.
 	originPatience = 15 * time.Second
 	// enlistPause is how often the coordinator is reminded of a pack that waits.
 	enlistPause = time.Second
@@ -99,7 +99,8 @@ func (f *packFetcher) await(ctx context.Context, wants []*transfer.Want, granted
 			return status.Bytes{}
 		}
 		now := polled[0]
-		f.noteProgress(now.Received.Total() > seen.Received.Total())
+		// A lease ends by itself if the origin stalls. Ending it sooner would waste the requests that are under way.
+		f.noteProgress(now.Received.Total() > seen.Received.Total() || fromOrigin && f.pull.node.transfer.Fetching(wants[0]))
 		if fromOrigin && now.Waiting != seen.Waiting {
 			f.tell(status.File{Path: first.Path, Key: first.Key, Waiting: now.Waiting})
 		}

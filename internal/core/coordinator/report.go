@@ -88,8 +88,7 @@ func (c *Coordinator) record(m *availability.Member, h wire.Holding) *availabili
 // cache end with its process.
 func (c *Coordinator) goodbye(from *membership.Entry) {
 	m := c.tracker.Member(from.Addr)
-	c.table.Lapse(c.now, m)
-	c.table.MarkDead(m)
+	c.table.Leave(c.now, m)
 	c.tracker.Leave(m)
 	c.forgetSession(m)
 	c.workAround(m)

@@ -123,6 +123,12 @@ func (t *Service) Poll(wants []*Want) ([]status.File, error) {
 	return files, hopeless
 }
 
+// Fetching reports whether this node is working on a lease on a want's route to the origin. It waits for the loop.
+func (t *Service) Fetching(x *Want) (fetching bool) {
+	_ = t.cfg.Loop.Call(func() { fetching = x.route.fetching > 0 }) // A node that has stopped fetches nothing.
+	return fetching
+}
+
 // OriginProblem returns why the origin failed the last request on a want's route, or nil. It waits for the loop.
 func (t *Service) OriginProblem(x *Want) (*errcode.Error, error) {
 	var problem *errcode.Error

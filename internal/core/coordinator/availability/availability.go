@@ -12,6 +12,7 @@
 package availability
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -59,6 +60,8 @@ type Tracker struct {
 	// earlier are the files that the site was known to have before those members' sessions began. The value says
 	// whether some member may have had the whole file.
 	earlier map[wire.Fingerprint]bool
+	// expected are the files that may reach the site at any moment without a holding; see Expect.
+	expected map[wire.Fingerprint]struct{}
 	// paused are the members that seem to be paused.
 	paused []*Member
 	// pausedChanged is set if OfPaused may have something new to return.
@@ -114,6 +117,9 @@ func (m *Member) Present() bool { return m.present }
 
 // Holding returns what the member has of a file, or nil.
 func (m *Member) Holding(key source.Key) *Holding { return m.holdings[key] }
+
+// Holdings yields all of those, in no order.
+func (m *Member) Holdings() iter.Seq[*Holding] { return maps.Values(m.holdings) }
 
 // Starved returns the member's wanted files of which no neighbour has a piece that it lacks.
 // The caller must neither change nor keep the list.
@@ -187,7 +193,7 @@ func New() *Tracker {
 	return &Tracker{
 		members: map[wire.Addr]*Member{}, files: map[source.Key]*File{}, changed: map[source.Key]struct{}{},
 		fingerprints: map[wire.Fingerprint]*File{}, index: newIndex(), earlier: map[wire.Fingerprint]bool{},
-		saved: map[*Member]uint64{}, racks: map[string][]*Member{},
+		saved: map[*Member]uint64{}, racks: map[string][]*Member{}, expected: map[wire.Fingerprint]struct{}{},
 	}
 }
 

@@ -236,6 +236,26 @@ func (t *Tracker) remember(f wire.Fingerprint, whole bool) {
 	}
 }
 
+// Expect says whether a member may get a file without a report, as the fetcher of a pack gets the pack's files. The replicas are told
+// of such a file, so the next coordinator looks for it; see KnownEarlier.
+func (t *Tracker) Expect(key source.Key, expected bool) {
+	f := wire.FingerprintOf(key)
+	if expected {
+		t.expected[f] = struct{}{}
+	} else {
+		delete(t.expected, f)
+	}
+	if t.index.holders(f) == 0 {
+		t.index.changed[f] = struct{}{}
+	}
+}
+
+// KnownEarlier reports whether the site had or expected a file before the sessions of the members that have yet to list theirs.
+func (t *Tracker) KnownEarlier(key source.Key) bool {
+	_, earlier := t.earlier[wire.FingerprintOf(key)]
+	return earlier
+}
+
 // forgetEarlierFiles drops what was known before, once every member has listed its files.
 func (t *Tracker) forgetEarlierFiles() {
 	if len(t.earlier) == 0 || len(t.learning) > 0 || t.situation.Awaiting {
@@ -295,9 +315,10 @@ func (t *Tracker) StoredChanges() *wire.StoredFiles {
 	}
 	for _, f := range slices.Sorted(maps.Keys(t.index.changed)) {
 		whole, earlier := t.earlier[f]
+		_, expected := t.expected[f]
 		if slot, stored := t.index.slots[f]; stored {
 			changes.Add(f, wire.StoredFile{Whole: true, Holder: t.index.entries[slot].named})
-		} else if earlier {
+		} else if earlier || expected {
 			changes.Add(f, wire.StoredFile{Whole: whole})
 		} else {
 			changes.Removed.Add(f, false)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -40,6 +41,16 @@ func (b *Book) Accounted(member wire.Tag) {
 		}
 	}
 	delete(b.leasedTo, member)
+}
+
+// InheritsLease reports whether some file of a kind has an inherited lease whose fetcher has yet to account for it.
+func (b *Book) InheritsLease(kind source.Kind) bool {
+	for _, keys := range b.leasedTo {
+		if slices.ContainsFunc(keys, func(key source.Key) bool { return key.Kind == kind }) {
+			return true
+		}
+	}
+	return false
 }
 
 // addLeased adds the pieces of some leases to a set.

@@ -43,6 +43,9 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 				"it fell silent while it was fetching pieces for the site")
 		}
 	}
+	if m := t.silentPackFetcher(f.Key); m != nil {
+		blame(m, absent, "it fell silent while it was fetching pieces for the site")
+	}
 	if absent.Any() && (t.situation.BudgetUnknown || f.MayBeStored()) {
 		for _, m := range t.mayStore(f) {
 			blame(m, absent, "it is silent, and may store pieces that no other machine has")

@@ -125,7 +125,7 @@ func (t *Table) onOrigin(key source.Key) (list []wire.Leased) {
 			list = append(list, wire.Leased{To: wire.Tag(l.to.Rank), First: l.First, Count: l.Count})
 		}
 	}
-	return list
+	return append(list, t.unreportedLeases(key)...)
 }
 
 // take removes the leases that match, and returns them.

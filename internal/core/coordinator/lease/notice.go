@@ -105,6 +105,11 @@ func (p *plan) obstacle(n *need) string {
 		why = wire.NoSourceLeft
 	case n.origin == nil:
 		why = "no node that answers has them, and there is no origin to ask"
+	case p.silentPackFetcher(n.Key) != nil:
+		why = fmt.Sprintf("%s may have fetched them in a pack, and is silent; waiting for it to answer, or to count as dead",
+			p.silentPackFetcher(n.Key).Addr)
+	case p.packs.inherited && p.comesInPack(n.Key):
+		why = "a node that has yet to report to the new coordinator may have fetched them in a pack; waiting for it to answer, or to count as dead"
 	case p.cutOffAdvice(n) != "":
 		why = p.cutOffAdvice(n)
 	case n.pause != nil:

@@ -14,14 +14,12 @@ import (
 // coming both in a pack and by itself:
 //
 //   - A pack is leased only if the site knows nothing of any of its files.
-//   - A file is not leased while a pack that has it is, nor until the fetcher has had time to report what came.
+//   - A file is not leased while a pack that has it is, nor until the fetcher has reported what came (packclaims.go).
 //
 // A pack is only for fair weather. Whenever anything is amiss it is dissolved: its wants fail, and the members want its files instead.
-// None of this is replicated. A new coordinator has the members enlist their packs again.
+// A new coordinator has the members enlist their packs again.
 
 const (
-	// reportWait is how long a fetcher has to report the files that a lease on a pack has brought.
-	reportWait = 3 * time.Second
 	// answerWait is how long a pack waits to hear what other sites have, or what a new member has.
 	answerWait = 4 * time.Second
 	// enlistedLife is how long a pack is remembered that nobody wants.
@@ -31,22 +29,26 @@ const (
 // packs are the packs whose files the table knows.
 type packs struct {
 	byKey map[source.Key]*enlisted
-	// leasedIn has the pack in which each file has been leased.
-	leasedIn map[source.Key]*enlisted
-	// blind is set, as of this round, if a pack is being fetched whose files are not known.
-	blind bool
+	// claimedBy has the pack that has claimed each file.
+	claimedBy map[source.Key]*enlisted
+	// unreported are the leases on packs whose fetchers have yet to report the files.
+	unreported []unreported
+	// As of this round, blind is set if the files of one of those packs are not known, and inherited if a fetcher has yet to
+	// account for a pack that an earlier coordinator leased.
+	blind, inherited bool
 }
 
 type enlisted struct {
 	key       source.Key
 	files     []source.Key
 	dissolved bool
-	// wanted is when a member last wanted it, and reported when its files will have been.
-	wanted, reported time.Time
+	claimed   bool
+	// wanted is when a member last wanted it.
+	wanted time.Time
 }
 
 func newPacks() packs {
-	return packs{byKey: map[source.Key]*enlisted{}, leasedIn: map[source.Key]*enlisted{}}
+	return packs{byKey: map[source.Key]*enlisted{}, claimedBy: map[source.Key]*enlisted{}}
 }
 
 func isPack(key source.Key) bool { return key.Kind == source.Pack }
@@ -63,7 +65,6 @@ func (t *Table) Enlist(now time.Time, m *wire.Enlist) *wire.Enlisted {
 	e.wanted = now
 	switch f := t.cfg.Tracker.Lookup(now, m.Pack); {
 	case t.fetching(m.Pack):
-		t.packs.claim(e)
 	case f != nil && f.Tally().Once.All():
 		return &wire.Enlisted{}
 	default:
@@ -77,36 +78,20 @@ func (t *Table) fetching(key source.Key) bool {
 	return slices.ContainsFunc(t.leasesOf[key], (*lease).fetches)
 }
 
-func (ps *packs) claim(e *enlisted) {
-	for _, file := range e.files {
-		ps.leasedIn[file] = e
-	}
-}
-
-// reviewPacks forgets the packs that are done with.
+// reviewPacks frees the files of the packs that have been reported, and forgets the packs that are done with.
 func (p *plan) reviewPacks() {
 	ps := &p.packs
+	p.endClaims(p.settled)
+	ps.inherited = p.book.InheritsLease(source.Pack)
+	ps.blind = slices.ContainsFunc(ps.unreported, func(u unreported) bool { return ps.byKey[u.pack] == nil })
 	for key, e := range ps.byKey {
-		if p.cfg.Tracker.IsWanted(key) || p.fetching(key) {
+		p.setClaimed(e, p.fetching(key) || ps.fetcherOf(key) != nil)
+		if e.claimed || p.cfg.Tracker.IsWanted(key) {
 			e.wanted = p.now
 		} else if p.now.Sub(e.wanted) > enlistedLife {
 			delete(ps.byKey, key)
-			for _, file := range e.files {
-				if ps.leasedIn[file] == e {
-					delete(ps.leasedIn, file)
-				}
-			}
 		}
 	}
-	ps.blind = p.leases.running(func(l *lease) bool { return l.fetches() && isPack(l.Key) && ps.byKey[l.Key] == nil }) > 0
-}
-
-// comesInPack reports whether the origin may be sending a file in a pack, or has just done so.
-func (p *plan) comesInPack(key source.Key) bool {
-	if e := p.packs.leasedIn[key]; e != nil {
-		return p.fetching(e.key) || p.now.Before(e.reported)
-	}
-	return p.packs.blind && key.Tiny()
 }
 
 // packOffer proposes the first run of a pack's pieces that the origin has never sent. Its files have no slack, so neither has it.
@@ -133,10 +118,10 @@ func (p *plan) claimFiles(key source.Key) bool {
 		return true
 	}
 	e.dissolved = slices.ContainsFunc(e.files, func(file source.Key) bool {
-		return p.cfg.Tracker.Knows(file) || p.packs.leasedIn[file] != e && p.comesInPack(file)
+		return p.cfg.Tracker.Knows(file) || p.packs.claimedBy[file] != e && p.comesInPack(file)
 	})
 	if !e.dissolved {
-		p.packs.claim(e)
+		p.setClaimed(e, true)
 	}
 	return !e.dissolved
 }
@@ -149,12 +134,10 @@ func (p *plan) unfair(n *need) bool {
 
 // packReturned dissolves a pack whose lease has gone wrong, unless the origin has only put all of it off.
 func (t *Table) packReturned(now time.Time, l *lease, ret wire.Return) {
+	t.packs.noteReturn(now, l)
 	e := t.packs.byKey[l.Key]
 	if e == nil {
 		return
-	}
-	if ret.Bytes > 0 {
-		e.reported = now.Add(reportWait)
 	}
 	e.dissolved = e.dissolved || ret.Bytes < l.Bytes() && (ret.Bytes > 0 || ret.Problem != nil && !ret.Problem.Passing())
 }

@@ -27,6 +27,7 @@ func (s *site) enlist(files pack.Table) *wire.Enlisted {
 func packSite() (*site, pack.Table) {
 	s, files := newSite(2), smallFiles(100, 9000)
 	s.members[0].hung = true
+	s.Tracker.StartSession(s.members[0].Member, nil, 0)
 	s.enlist(files)
 	s.want(files.Key(), s.members[0])
 	return s, files
@@ -78,13 +79,15 @@ func TestAPackThatFailsHalfWayIsDissolved(t *testing.T) {
 	s, files := packSite()
 	s.pass(time.Second)
 	m := s.members[0]
+	s.hold(m, files[0], 0, 1) // It is in the same report as the return.
 	s.Return(s.now, m.Member, wire.Return{ID: m.leases[0].ID, Bytes: 9000, Problem: errcode.New(errcode.Unavailable, "cut")})
 	s.want(files[0], s.members[1])
-	if s.pass(2 * time.Second); len(m.leases) > 1 || m.notice.Problem == nil || s.sent[files[0]] > 0 {
-		t.Errorf("before the fetcher has reported, there are the leases %v and the notice %+v", m.leases, m.notice)
+	s.want(files[1], s.members[1])
+	if s.pass(4 * time.Second); len(m.leases) > 1 || m.failed == nil {
+		t.Errorf("the pack has the leases %v, and the notice %+v", m.leases, m.notice)
 	}
-	if s.pass(2 * time.Second); s.sent[files[0]] != 1 {
-		t.Error("a file that the fetcher has not reported does not come")
+	if s.sent[files[0]] != 0 || s.sent[files[1]] != 1 {
+		t.Errorf("the origin has sent %v, where the fetcher had salvaged only the first file", s.sent)
 	}
 }
 

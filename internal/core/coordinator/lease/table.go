@@ -13,7 +13,7 @@
 //   - it has a file with the wrong digest compared with the origin (audit.go), and fails it if no site can supply it (verdict.go);
 //   - it tells the members why a file is not moving (notice.go, holdup.go).
 //
-// Small files may be leased together, as a pack (packs.go).
+// Small files may be leased together, as a pack (packs.go, packclaims.go).
 //
 // Members that do not want a file may fetch it for others as helpers (helper.go, weak.go, cache.go), also for other
 // sites (lend.go, borrow.go). Package budget says how much a file may cost the origin, and package uplink how much a
@@ -167,6 +167,9 @@ func (t *Table) Dispatch(now time.Time, round uint64) {
 			l.round = 0
 			l.granted = now
 			t.cfg.Send(l.to.Addr, new(l.Lease))
+			if l.fetches() {
+				t.packs.awaitReport(now, l.Key, l.to)
+			}
 		}
 	}
 	t.origin.Delayed(waited)
@@ -196,6 +199,7 @@ func (t *Table) Adopt(now time.Time, m *availability.Member, working []wire.Leas
 			t.cfg.Send(m.Addr, &wire.Revoke{ID: l.ID})
 		}
 	}
+	t.adoptPacks(now, m)
 }
 
 // Lapse stops counting on the leases of a member that has gone silent. They are revoked only when their pieces are
@@ -210,8 +214,19 @@ func (t *Table) Lapse(now time.Time, m *availability.Member) {
 	}
 }
 
+// Leave drops the leases of a member whose process is ending. It may come back with the files that its packs had brought.
+func (t *Table) Leave(now time.Time, m *availability.Member) {
+	t.Lapse(now, m)
+	t.drop(m)
+}
+
 // MarkDead drops a dead member's leases.
 func (t *Table) MarkDead(m *availability.Member) {
+	t.drop(m)
+	t.endClaims(func(u unreported) bool { return u.by == m })
+}
+
+func (t *Table) drop(m *availability.Member) {
 	t.writeOff(func(l *lease) bool { return l.to == m })
 	t.forget(m)
 }
