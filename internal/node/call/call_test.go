@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -236,6 +237,31 @@ func TestTooManyRequestsWaitTheirTurnAndTakeEffectOnce(t *testing.T) {
 		if calls.Wait(); count.Load() != before+extra || failures.Load() > 0 {
 			t.Errorf("%d of the extra requests took effect, and %d failed", count.Load()-before, failures.Load())
 		}
+	})
+}
+
+func TestTheLongestListIsServedAloneAndBesideSmallRequests(t *testing.T) {
+	simulate(t, func(t *testing.T, w *network) {
+		var lists, trims atomic.Int64
+		release := make(chan struct{})
+		server := w.add("here").countTrims(&trims, func(context.Context, wire.Link) {})
+		call.Handle(server.Calls, func(context.Context, wire.Link, *wire.KeepCopy) (wire.KeepReply, error) {
+			lists.Add(1)
+			<-release
+			return wire.KeepReply{}, nil
+		})
+		const files, path = 230_000, 1024
+		if problem := wire.CheckListing(files, files*path); problem != nil {
+			t.Fatal(problem)
+		}
+		list := wiretest.Call(&wire.KeepCopy{Files: slices.Repeat([]source.Entry{{Path: strings.Repeat("p", path)}}, files)})
+		for _, m := range []*wire.Call{list, list, wiretest.Call(&wire.TrimCopy{})} {
+			server.Received(&wiretest.Link{}, m)
+		}
+		if synctest.Wait(); lists.Load() != 1 || trims.Load() != 1 {
+			t.Errorf("%d of two lists and %d of one small request are being served", lists.Load(), trims.Load())
+		}
+		close(release)
 	})
 }
 

@@ -17,6 +17,8 @@ const (
 	// maxServing bounds the weight of the requests that other nodes can have this one work on. Any more are postponed. Every member
 	// may call its coordinator at once.
 	maxServing = 2 * membership.LargestSite * callWeight
+	// maxWeight is the most that one request counts for. So the heaviest that can be sent is served, beside light ones only.
+	maxWeight = maxServing / 4 * 3
 )
 
 type handler func(ctx context.Context, from wire.Link, request any) (result any, _ error)
@@ -45,7 +47,7 @@ func (c *Calls) handle(ctx context.Context, from wire.Link, request any) (result
 
 // serve starts to answer another node's call.
 func (c *Calls) serve(link wire.Link, call *wire.Call) {
-	weight := max(callWeight, wire.Weight(call))
+	weight := min(max(callWeight, wire.Weight(call)), maxWeight)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
