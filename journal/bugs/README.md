@@ -3,6 +3,15 @@
 Each describes the code as it was. [The journal](../README.md) has the decisions.
 [One list](before-the-first-release.md) has every change before the first release.
 
+## Found before 0.4.0
+
+- [A coordinator that heard nobody wrote off every spot machine](a-deaf-coordinator-wrote-off-spot-machines.md)
+- [A hiccup between sites failed a file that the other site had](a-hiccup-that-failed-a-file.md)
+- [A list of files was accepted, and was too heavy to be served](a-list-too-heavy-to-be-served.md)
+- [A holder crashed on a queue that it read twice](a-queue-that-was-read-twice.md)
+- [One failed file cut off the rest of its pack](one-failed-file-cut-off-its-pack.md)
+- [The files of a pack had no account with the coordinator](packed-files-had-no-account.md)
+
 ## Found after 0.2.0
 
 - [Removing a file ended the addition of a folder](a-file-and-a-folder-of-it.md)
