@@ -36,3 +36,11 @@ It still crosses the publisher's link once for each machine.
 
 A publish from a spot machine never ended if its list took over a minute to reach each keeper: the first keeper's proposal lapsed while the second got the list, and so on in turn. The first is now renewed meanwhile.
 Its test had used a list of one file on a slow link. The cure applies to lists that are long, so the test now has one.
+
+## One order, and divisions that can be sent
+
+A division counts files in the order of their paths' bytes, and `FilesOf` sorts whatever list it is given. The other order, that of the file tree, would have been as good, but every stored division was made by bytes.
+
+A division was allowed 512 runs where it was made, and 400 bytes where it was received. Raising the second bound would keep each share on its rank's machine for more layouts. But a machine of the last release hangs up on a longer division,
+and does not take its record for a publish, so the tag would be missing there during an upgrade. So the bound is 400 bytes everywhere, which is about 80 to 100 runs. Ranks whose paths alternate more often get runs of equal size, and as many as fit: 44 for a million files.
+That costs such a release one more crossing of the network, and a rank's machine needs room for its part beside its shares.

@@ -51,7 +51,7 @@ func (p *parser) folder(prefix []byte, depth int) {
 		switch {
 		case bytes.ContainsRune(name, '/'):
 			p.fail("a name may not contain a slash")
-		case depth > maxComponents || len(path) > maxPathBytes:
+		case depth > maxComponents || len(path) > MaxPathBytes:
 			p.fail("a path may have at most 64 components and 1024 bytes")
 		case p.accept("d0:"):
 			p.file(string(path))

@@ -12,8 +12,9 @@ import (
 // Limits on a path in a release.
 const (
 	maxComponentBytes = 255
-	maxPathBytes      = 1024
 	maxComponents     = 64
+	// MaxPathBytes bounds the whole path.
+	MaxPathBytes = 1024
 )
 
 // ErrNoFiles is the error for a release without files.
@@ -42,7 +43,7 @@ func CheckPath(path string) error {
 
 func brokenRule(path string) string {
 	switch {
-	case len(path) > maxPathBytes:
+	case len(path) > MaxPathBytes:
 		return "a path may have at most 1024 bytes"
 	case !utf8.ValidString(path):
 		return "a path must be valid UTF-8"

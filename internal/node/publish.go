@@ -118,12 +118,14 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 	return n.names.PublishPart(ctx, target, part, shards, in.listing.Files, waiting)
 }
 
-// listPublished saves the list of some files that are a whole release. A publisher that is no keeper could not else take over from those.
+// listPublished saves the list of the release that some files are all or a part of. A publisher that is no keeper could not else take
+// over from those.
 func (n *Node) listPublished(in imported, outcome names.Outcome) {
-	if !slices.ContainsFunc(outcome.Bindings, func(b wire.Binding) bool { return b.ID == in.id }) {
+	whole := in.listing
+	if whole.Files = outcome.Files; whole.Files == nil {
 		return
 	}
-	if err := n.catalog.Save(source.Target{}, in.listing, in.ids); err != nil {
+	if err := n.catalog.Save(source.Target{}, whole, in.ids); err != nil {
 		n.cfg.Log.Warn("cannot save the list of a published release's files; its keepers have it", "error", err)
 	}
 }

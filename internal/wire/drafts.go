@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -35,7 +36,7 @@ func (d Draft) valid() bool {
 
 func (f DraftFile) valid() bool {
 	keyFits := f.Key == source.Key{} || f.Key.Kind == source.SHA256 && f.Key.Size == f.Draft.Size
-	return short(f.Path) && f.Draft.Valid() && f.Draft.Kind == source.Draft && keyFits
+	return len(f.Path) <= manifest.MaxPathBytes && f.Draft.Valid() && f.Draft.Kind == source.Draft && keyFits
 }
 
 // OfferDraft gives the present state of a draft to the coordinator, for the followers of its name. It is repeated while the draft lasts.

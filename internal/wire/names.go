@@ -309,6 +309,8 @@ type KeepReply struct {
 	Held int64 `cbor:"2,keyasint,omitzero"`
 	// Crowded is set if the keeper holds room for another publish, which may yet fail.
 	Crowded bool `cbor:"3,keyasint,omitzero"`
+	// InShareOrder is set by a keeper that counts a share's files in [ShareOrder]. The first release with shares did not always.
+	InShareOrder bool `cbor:"4,keyasint,omitzero"`
 }
 
 // TrimCopy tells a keeper that two others have a binding's files. It asks them itself before it gives its copy up.

@@ -82,23 +82,31 @@ func ShareOf(part source.Part) int {
 func IsDivided(size int64, parts int) bool { return parts > 1 && size >= minDivided }
 
 // Divide returns the division of a release in so many parts, given the first part that has each file. ByParts is false if their paths
-// are too mixed for that. The shares are then runs of equal size.
+// are too mixed for that. The shares are then runs of equal size, and as many as a division has room for.
 func Divide(files []source.Entry, parts []int, count int) (_ wire.Division, byParts bool) {
 	var size int64
-	shares := make([]int, len(files))
+	byPath := make(map[string]int, len(files))
 	for i, e := range files {
-		size, shares[i] = size+e.Key.Size, ShareOf(source.Part{Index: parts[i], Count: count})
+		size, byPath[e.Path] = size+e.Key.Size, ShareOf(source.Part{Index: parts[i], Count: count})
 	}
 	if !IsDivided(size, count) {
 		return "", false
 	}
+	files = wire.ShareOrder(files)
+	shares := make([]int, len(files))
+	for i, e := range files {
+		shares[i] = byPath[e.Path]
+	}
 	if d, ok := wire.Divide(shares); ok {
 		return d, true
 	}
-	shareSize, before := size/int64(min(count, wire.MaxShares))+1, int64(0)
-	for i, e := range files {
-		shares[i], before = int(before/shareSize)+1, before+e.Key.Size
+	for runs := min(count, wire.MaxShares); ; runs-- { // One run always fits.
+		shareSize, before := size/int64(runs)+1, int64(0)
+		for i, e := range files {
+			shares[i], before = int(before/shareSize)+1, before+e.Key.Size
+		}
+		if d, ok := wire.Divide(shares); ok {
+			return d, false
+		}
 	}
-	d, _ := wire.Divide(shares) // It has a run for each share at most.
-	return d, false
 }

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -58,5 +59,42 @@ func TestAShareLivesAsLongAsAPublishWithItsDivision(t *testing.T) {
 	table.Merge(Unpublished(divided))
 	if got, found := table.Get(CopyKey(shares[1])); !found || got.Live() || !slices.Equal(table.LiveShares(Key(whole)), shares[:1]) {
 		t.Errorf("the share is %+v, among %+v", got, table.LiveShares(Key(whole)))
+	}
+}
+
+func TestEveryDivisionCanBeSentAndGivesTheSameSharesOfAListInAnyOrder(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		count := 2 + random.IntN(1<<random.IntN(9))
+		files := make([]source.Entry, count*(1+random.IntN(120)))
+		parts, byRank := make([]int, len(files)), random.IntN(2) == 0
+		for i := range files {
+			parts[i] = i%count + 1
+			path := fmt.Sprint("layer", string("/.-"[random.IntN(3)]), i)
+			if byRank {
+				path = fmt.Sprint(parts[i], path)
+			}
+			files[i] = source.Entry{Path: path, Key: source.Key{Size: minDivided + random.Int64N(minDivided)}}
+		}
+		d, byParts := Divide(files, parts, count)
+		if b := (wire.Binding{Name: "team/policy", Tag: "v1", ID: manifest.Hash{1}, Division: d}); !b.Valid() || !d.Covers(len(files)) {
+			t.Fatalf("seed %d: peers would refuse the division %s", seed, d)
+		}
+		shareOf := map[string]int{}
+		for _, share := range d.Shares() {
+			for _, e := range d.FilesOf(share, files) {
+				shareOf[e.Path] = share
+			}
+		}
+		for i, e := range files {
+			if byParts && shareOf[e.Path] != ShareOf(source.Part{Index: parts[i], Count: count}) || shareOf[e.Path] == 0 {
+				t.Fatalf("seed %d: %s of part %d is in share %d", seed, e.Path, parts[i], shareOf[e.Path])
+			}
+		}
+		random.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+		share := shareOf[files[0].Path]
+		if slices.ContainsFunc(d.FilesOf(share, files), func(e source.Entry) bool { return shareOf[e.Path] != share }) {
+			t.Fatalf("seed %d: share %d has other files in a shuffled list", seed, share)
+		}
 	}
 }

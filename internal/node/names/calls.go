@@ -69,6 +69,7 @@ func (s *Service) serveKeep(_ context.Context, _ wire.Link, request *wire.KeepCo
 		reply.Held = s.host.Held(s.copies.kept.State(registry.CopyKey(request.Binding)).Files)
 	}
 	_, reply.Crowded = errors.AsType[crowdedError](err)
+	reply.InShareOrder = true
 	return reply, err
 }
 

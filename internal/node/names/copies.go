@@ -33,6 +33,8 @@ type copies struct {
 	wake, gained chan struct{}
 	// promising is held from the decision to read, save or end a record until the disk has followed. It is taken before mu.
 	promising sync.Mutex
+	// mending has the copies whose promises saveMended has yet to save, in order. Promising guards it.
+	mending []uint64
 
 	mu      sync.Mutex // guards what follows, and the copies' fields; taken before Service.mu
 	byKey   map[uint64]*keptCopy
@@ -336,6 +338,7 @@ func (c *copies) review(ctx context.Context) {
 func (c *copies) reviewSome(ctx context.Context) (more bool) {
 	c.promising.Lock()
 	_ = c.load() // Only the first call can fail.
+	c.saveMended()
 	c.promising.Unlock()
 	c.mu.Lock()
 	keys := slices.Collect(maps.Keys(c.byKey))
@@ -387,13 +390,12 @@ func (c *copies) settle(key uint64, b wire.Binding) (ended *endedCopy) {
 			ended = &endedCopy{b, s.Files, time.Now()}
 		}
 		defer c.retract(key)
-	case live && lacksPromise && !awaitsConfirmation:
+	case live && lacksPromise && !awaitsConfirmation && !slices.Contains(c.mending, key):
 		relied := k.relied
 		k.binding, k.relied = b, true
 		c.mu.Unlock()
-		err := c.promises.Save(c.service.ctx, key, promise{b, s.Listed})
+		err := c.savePromise(key, promise{b, s.Listed})
 		if err == nil {
-			c.writeReceipt(key)
 			c.service.host.Promised(c.service.ctx, s.Listed, s.Files)
 		}
 		defer c.service.host.KeptChanged()

@@ -162,8 +162,9 @@ func (s *Service) mayNeed(ctx context.Context, b wire.Binding, waiting func(reas
 // handOver gets two other nodes to keep a release and hash it, and then gives up this node's copy.
 func (s *Service) handOver(ctx context.Context, b wire.Binding, waiting func(reason string)) error {
 	key := registry.CopyKey(b)
-	err := s.newRecruiter(b, s.localFiles(b.Sum), waiting).recruit(ctx, registry.Copies, s.whilePublished(key))
-	if err != nil {
+	r := s.newRecruiter(b, s.localFiles(b.Sum), waiting)
+	r.handsOver = true
+	if err := r.recruit(ctx, registry.Copies, s.whilePublished(key)); err != nil {
 		return err
 	}
 	s.copies.giveUp(key, func(*keptCopy) bool { return s.copies.drained })

@@ -15,6 +15,7 @@
 //	search.go       finding a list of files, or the rest of a short identifier
 //	copies.go       which releases this node keeps, by way of package keep
 //	records.go      remembering those across restarts
+//	misordered.go   mending the shares of which an earlier release has kept the wrong files
 //	trim.go         giving up a spare copy
 //	proposals.go    those that it keeps for a tag that is not bound yet
 //	discard.go      removing those whose tags have ended

@@ -29,6 +29,8 @@ type Outcome struct {
 	Unanswered []string `json:"unanswered,omitempty"`
 	// Caveat is as in [source.Publication].
 	Caveat string `json:"caveat,omitempty"`
+	// Files are those of the whole release that was published.
+	Files []source.Entry `json:"-"`
 }
 
 // Admit returns an error unless a name is in one of the fleet's namespaces.
@@ -262,6 +264,10 @@ func (p *publication) unfinished(ctx context.Context, err error) error {
 // confirm has the keepers save the binding, and tells every site that answers. It makes the outcome of every publish.
 func (p *publication) confirm(ctx context.Context) (Outcome, error) {
 	var d doubt
+	files := p.draft.Files
+	if files == nil { // Another part has published the whole, whose list this one has just found.
+		files = p.localFiles(p.binding.Sum)
+	}
 	err := p.secure(ctx)
 	if err == nil && p.referred {
 		err = p.commit(ctx, p.waiting, registry.Change{Commit: []wire.Binding{p.binding}})
@@ -275,7 +281,9 @@ func (p *publication) confirm(ctx context.Context) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, p.unfinished(ctx, err)
 	}
-	return Outcome{Bindings: []wire.Binding{p.binding}, Keepers: p.keepers(), Unanswered: p.otherSites(d.unanswered), Caveat: d.caveat}, nil
+	return Outcome{
+		Bindings: []wire.Binding{p.binding}, Keepers: p.keepers(), Unanswered: p.otherSites(d.unanswered), Caveat: d.caveat, Files: files,
+	}, nil
 }
 
 // bind has two machines keep the files, and then has the tag bound and confirmed.

@@ -21,11 +21,15 @@ type promise struct {
 
 // Contents implements keep.Record.
 func (p promise) Contents() *keep.Contents {
-	b, files := p.Binding, filesOfShare(p.Binding, p.Files)
+	b, listed := p.Binding, p.Files
+	if b.Share > 0 {
+		listed = wire.ShareOrder(listed)
+	}
+	files := filesOfShare(b, listed)
 	r := inventory.NewRelease(source.Listing{Repo: b.Name, Commit: b.Commit(), Files: files}, []string{b.Tag}, b.ID)
 	r.Published = true
 	contents := keep.NewContents(r, files)
-	contents.Listed = p.Files
+	contents.Listed = listed
 	return contents
 }
 
@@ -41,6 +45,15 @@ type proposalID struct {
 type proposalRecord struct {
 	promise
 	Proposals []proposalID `json:"proposals"`
+}
+
+// savePromise saves a promise and its receipt. The caller holds promising.
+func (c *copies) savePromise(key uint64, p promise) error {
+	err := c.promises.Save(c.service.ctx, key, p)
+	if err == nil {
+		c.writeReceipt(key)
+	}
+	return err
 }
 
 // load takes in the records that have not been read yet. A promise that could not be read at the start may have the only list
@@ -78,6 +91,9 @@ func (c *copies) load() error {
 		for _, id := range p.Proposals {
 			k.open(id).saved = true
 		}
+	}
+	for key, p := range promises {
+		c.adoptMistaken(key, p)
 	}
 	return err
 }

@@ -31,10 +31,10 @@ type recruiter struct {
 	// files are those of the whole release, or nil. Size is that of those which are to be kept.
 	files []source.Entry
 	size  int64
-	// mayKeep is set if this machine can be chosen as any other.
-	mayKeep bool
-	waiting func(reason string)
-	began   time.Time
+	// mayKeep is set if this machine can be chosen as any other, and handsOver if it is to give up its own copy afterwards.
+	mayKeep, handsOver bool
+	waiting            func(reason string)
+	began              time.Time
 	// round is when the last round of requests began.
 	round time.Time
 	// chosen are the nodes that are being asked, and told is set for those that have the list of files.
@@ -190,6 +190,8 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 	switch {
 	case err == nil && reply.Copy == wire.CopyStalled:
 		err = errStalled
+	case err == nil && r.handsOver && mayMiscount(reply, r.binding, r.files):
+		err = errMiscounts
 	case reply.Crowded && errcode.Is(err, errcode.NoSpace):
 		// The other publish may have been abandoned. Two that wait for each other's room give up in the end.
 		if r.crowded = cmp.Or(r.crowded, time.Now()); time.Since(r.crowded) < proposalLife+3*checkPause {

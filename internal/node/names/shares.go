@@ -26,6 +26,9 @@ func (s *Service) newRecruiters(shares []wire.Binding, files []source.Entry, wai
 		defer saying.Unlock()
 		waiting(reason)
 	}
+	if shares[0].Share > 0 {
+		files = wire.ShareOrder(files) // It is sorted once, and not for each share.
+	}
 	for _, share := range shares {
 		r := s.newRecruiter(share, files, say)
 		r.mayKeep = share.Share > 0 // For the whole, this machine's own copy is counted apart.

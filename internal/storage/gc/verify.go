@@ -19,7 +19,17 @@ func (c *chore) verify(ctx context.Context) error {
 			needed[key] = needed[key] || key.Size > 0 && !e.Lost() // An empty file need not be stored.
 		}
 	}
-	maps.Copy(needed, inventory.Keys(slices.DeleteFunc(slices.Clone(c.chosen), func(r inventory.Release) bool { return !r.Promised })))
+	copies, err := c.published() // A chosen release lists all its files, where a copy may be of a share or a selection.
+	if err != nil {
+		return err
+	}
+	for _, r := range copies {
+		if r.Promised {
+			for _, key := range r.Wanted() {
+				needed[key] = true
+			}
+		}
+	}
 	var damaged []source.Key
 	defer func() { c.noteDamages(damaged) }()
 	for _, key := range slices.SortedFunc(maps.Keys(inventory.Keys(c.chosen)), source.Key.Compare) {
