@@ -97,6 +97,11 @@ func TestAFirstStartMendsMiscountedSharesAndKeepsTheirFilesMeanwhile(t *testing.
 			f.boot(site...)
 			time.Sleep(time.Minute)
 			f.wantCopies(site, files, 2)
+			for i, share := range shares {
+				if m := keeping(site, files[i])[0]; m.readPromise(registry.CopyKey(share)).Files == nil {
+					t.Fatalf("%s keeps %s for another share", m.config.Self, files[i].Path)
+				}
+			}
 			f.kill(site...)
 		}
 	})
