@@ -11,6 +11,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A holder crashed on a queue that it read twice](a-queue-that-was-read-twice.md)
 - [One failed file cut off the rest of its pack](one-failed-file-cut-off-its-pack.md)
 - [The files of a pack had no account with the coordinator](packed-files-had-no-account.md)
+- [Ranks whose paths alternate could never publish](a-division-was-too-long-to-send.md)
+- [A rank's machine did not take over its share](a-rank-did-not-take-over-its-share.md)
+- [Repair kept the wrong files of a share](a-share-had-two-orders.md)
+- [`verify` called a sound keeper of a share damaged](verify-needed-the-other-shares.md)
 
 ## Found after 0.2.0
 
