@@ -70,6 +70,21 @@ func TestAPodKeepsARetiredTagAcrossAReboot(t *testing.T) {
 	k.publish(r, codes.NotFound)
 }
 
+func TestAPodWhoseFolderIsDamagedGetsItsOwnTagAfterAReboot(t *testing.T) {
+	k, trainer, worker := newWorker(t)
+	r, folder := k.request("pod", "team/policy"), k.TempDir()
+	for _, tag := range []string{"one", "two"} {
+		k.Must(os.WriteFile(filepath.Join(folder, shard), []byte(tag), 0o644))
+		trainer.Run(0, "kettle", "publish", "--data", trainer.Data, folder, "team/policy@"+tag)
+		k.publish(r, codes.OK)
+	}
+	k.Must(unix.Unmount(r.TargetPath, 0))
+	held, _ := filepath.Glob(filepath.Join(worker.Data, "holds", "*", "policy", shard))
+	k.Must(os.WriteFile(held[0], []byte("bad"), 0o444))
+	k.publish(r, codes.OK)
+	k.wantStep(r.TargetPath, "one")
+}
+
 func TestAVolumeMountsThoughItsRecordCannotBeWritten(t *testing.T) {
 	k, trainer, _ := newWorker(t)
 	r := k.request("pod", "team/policy")
@@ -130,7 +145,7 @@ func TestAPodKeepsItsReleaseAcrossARebootByAnyName(t *testing.T) {
 		return trainer.Run(0, "kettle", "publish", "--data", trainer.Data, path, "team/policy@"+tag).Stdout
 	}
 	file, id := publish(filepath.Join(folder, shard), "file"), publish(folder, "one")
-	models := []string{"team/policy", "team/policy@file", id, id[:12], file}
+	models := []string{"team/policy", "team/policy@file", id, id[:12], file, "hf://team/policy/" + shard}
 	for i, model := range models {
 		k.publish(k.request(fmt.Sprint("pod", i), model), codes.OK)
 	}

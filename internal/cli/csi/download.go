@@ -43,6 +43,8 @@ type download struct {
 	result mount
 	err    error
 	pull   *pull.Pull
+	// commit is set if the pod must get what it had before. A damaged folder is repaired, and not replaced by a later version.
+	commit string
 
 	mu      sync.Mutex // guards the rest
 	waiting string
@@ -91,6 +93,7 @@ func (d *download) try(ctx context.Context, daemon local.Client, path string, be
 		}
 	}
 	if d.pull == nil && before.Fixed && before.Choice == d.volume.digest() {
+		d.commit = before.Result.Commit
 		if intact, err := before.isIntact(ctx, daemon, path); intact || err != nil {
 			return before, err
 		}
@@ -101,6 +104,10 @@ func (d *download) try(ctx context.Context, daemon local.Client, path string, be
 		}
 	}
 	result, err := holdVolume(ctx, daemon, d.pull, path)
+	if d.commit != "" && errcode.Is(err, errcode.Changed) {
+		err = errcode.New(errcode.RevisionNotFound, "this pod's copy of commit %s is damaged, and that version has been withdrawn; "+
+			"replace the pod to get the present version", d.commit)
+	}
 	listing := d.pull.Held().Listing
 	fixed := listing.Published != nil || listing.Origin() == source.NoOrigin && !listing.Secret()
 	return mount{Choice: d.volume.digest(), Result: result, Fixed: fixed}, err
@@ -129,7 +136,9 @@ func (d *download) newPull(ctx context.Context, daemon local.Client, hub, path s
 		}
 		v.address = source.Address{Target: source.Target{ID: id}}
 	}
-	return pull.New(v.request(hub, path), d), nil
+	request := v.request(hub, path)
+	request.Commit = d.commit
+	return pull.New(request, d), nil
 }
 
 func (v volume) request(hub, path string) pull.Request {

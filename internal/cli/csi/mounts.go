@@ -87,5 +87,12 @@ func (m mount) isIntact(ctx context.Context, daemon local.Client, path string) (
 		return false, err
 	}
 	found, err := scan.Path(ctx, m.Result.Path, scan.Options{})
-	return err == nil && found.ID() == m.Result.ID, nil
+	if err != nil {
+		return false, ctx.Err()
+	}
+	if found.ID() == m.Result.ID {
+		return true, nil
+	}
+	held, err := daemon.HeldVolume(ctx, path) // A pull that names a release's only file has that file's identifier, and not the folder's.
+	return err == nil && held.Folder == m.Result.Path && held.ID == found.ID(), err
 }
