@@ -70,6 +70,24 @@ func TestAJobOfMainMovesOnlyARefThatIsOlderThanItsAnswer(t *testing.T) {
 	}
 }
 
+func TestAnOfflineJobGetsNoOlderCommitFromAFolderThatItsCodeNames(t *testing.T) {
+	m := newMovedBranch(t)
+	local := m.TempDir()
+	m.me.Run(0, "kettle", "pull", "org/model@"+m.old, "--to", local)
+	m.me.Run(0, "kettle", "pull", "org/model@"+m.old, "--cache-dir", m.cache)
+	m.Must(os.MkdirAll(filepath.Dir(m.ref()), 0o755))
+	m.Must(errors.Join(os.WriteFile(m.ref(), []byte(m.old), 0o644), os.Chtimes(m.ref(), time.Time{}, time.Now().Add(-time.Hour))))
+	script, err := filepath.Abs("offline_job.py")
+	m.Must(err)
+	job := func(outcome string) {
+		m.me.Run(0, "kettle", "run", "org/model", "--", m.python, script, m.cache, local, outcome)
+	}
+	job("refused")
+	m.me.Run(0, "kettle", "pull", "org/model@"+m.later, "--to", local)
+	m.me.Run(0, "kettle", "pull", "org/model@"+m.later, "--cache-dir", m.cache)
+	job("held")
+}
+
 func TestAJobsPythonKeepsItsPathAndItsSitecustomize(t *testing.T) {
 	s := newSite(t, 1)
 	s.Must(os.WriteFile(filepath.Join(s.installed, "sitecustomize.py"), []byte("print('ran')\nMINE = 1\n"), 0o644))

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	_ "embed"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -31,6 +33,10 @@ type heldRef struct {
 	Answered int64 `json:"answered,omitempty"`
 }
 
+// began is a time before any lookup of this process, on the clock that dates a cache's refs. A listing's own time is by the hub's clock,
+// and says nothing of a branch if the lookup was by commit.
+var began = time.Now()
+
 // pythonVariables returns those that make Python run the hook. There are none for a user who has no cache folder.
 func pythonVariables(holds []pull.Held, names Names) []string {
 	dir, found := installHook()
@@ -43,7 +49,9 @@ func pythonVariables(holds []pull.Held, names Names) []string {
 	}
 	for _, held := range holds {
 		if os.Getenv(namesVariable) == "" { // Otherwise the job around this one may have said what the name means.
-			refs[refName(nameOf(held.Target.Repo, held.Target.Revision))] = heldRef{held.Listing.Commit, max(held.Listing.Taken.Unix(), 1)}
+			name := refName(nameOf(held.Target.Repo, held.Target.Revision))
+			answered := min(held.Listing.Taken.Unix(), cmp.Or(refs[name].Answered, began.Unix()))
+			refs[name] = heldRef{held.Listing.Commit, max(answered, 1)}
 		}
 	}
 	text, _ := json.Marshal(refs) // It has only strings and numbers.

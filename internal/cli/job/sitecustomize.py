@@ -3,6 +3,7 @@
 The hub's client saves what `main` meant in whichever cache it is given. In a job that
 is the held commit, which other programs must not take for the hub's. A request by
 commit reads and writes no ref, so the client's public functions are given the commit.
+If the hub itself gave the name that meaning, this file moves the ref forward afterwards.
 
 Python runs this file at its start. It must load in any Python 3. Until the client is
 used, it imports only what Python has loaded already. Any other module would take the
@@ -18,47 +19,80 @@ if TYPE_CHECKING:
     from types import ModuleType
     from typing import Any
 
-USERS_OF_REFS = (
-    "get_cached_repo_tree",
-    "hf_hub_download",
-    "snapshot_download",
-    "try_to_load_from_cache",
-)
+DOWNLOADS = ("hf_hub_download", "snapshot_download")
+USERS_OF_REFS = (*DOWNLOADS, "get_cached_repo_tree", "try_to_load_from_cache")
 
 
-def commit_for(call: "Mapping[str, Any]") -> "str | None":
-    """Return the commit to ask for in place of a call's revision, if there is one."""
+def held_names(call: "Mapping[str, Any]") -> "dict[str, Any]":
+    """Return the job's names for a call's repository, by revision."""
     import json
 
     from huggingface_hub import constants
 
-    revision = call.get("revision") or "main"
     endpoint = call.get("endpoint") or getattr(call.get("self"), "endpoint", None)
-    own = os.environ.get("KETTLE_JOB_CACHE", "")
-    usual = getattr(constants, "HF_HUB_CACHE", own)
-    cache = os.path.realpath(os.path.expanduser(str(call.get("cache_dir") or usual)))
-    if (
-        hasattr(revision, "resolved")  # It carries its commit.
-        or (endpoint or constants.ENDPOINT) != os.environ.get("KETTLE_JOB_ENDPOINT")
-        or not os.path.isdir(own)  # The job has ended.
-        or cache == os.path.realpath(own)
-    ):
-        return None
-    kind = str(call.get("repo_type") or "model") + "s"
-    repo = str(call.get("repo_id"))
+    if (endpoint or constants.ENDPOINT) != os.environ.get("KETTLE_JOB_ENDPOINT"):
+        return {}
+    if not os.path.isdir(os.environ.get("KETTLE_JOB_CACHE", "")):  # The job has ended.
+        return {}
+    repo = str(call.get("repo_id")).lower()
+    start = str(call.get("repo_type") or "model") + "s/" + repo + "@"
     refs = json.loads(os.environ.get("KETTLE_JOB_REFS", "{}"))
-    held = refs.get(kind + "/" + repo.lower() + "@" + str(revision))
-    if held is None:
-        return None
-    if "answered" in held:  # The origin gave this name that meaning, at that time.
-        folder = kind + "--" + repo.replace("/", "--")
+    return {name[len(start) :]: refs[name] for name in refs if name.startswith(start)}
+
+
+def folder_in(cache: object, call: "Mapping[str, Any]") -> str:
+    """Return the folder of a call's repository in a cache."""
+    kind = str(call.get("repo_type") or "model") + "s"
+    name = kind + "--" + str(call.get("repo_id")).replace("/", "--")
+    return os.path.join(os.path.realpath(os.path.expanduser(str(cache))), name)
+
+
+def move_refs(folder: str, names: "Mapping[str, Any]") -> None:
+    """Save the names that the hub has answered for, unless a ref may be later."""
+    for revision, held in names.items():
+        ref = os.path.join(folder, "refs", revision)
+        draft = ref + "." + os.urandom(8).hex()
+        snapshot = os.path.join(folder, "snapshots", held["commit"])
+        if "answered" not in held or revision == held["commit"]:
+            continue
         try:
-            written = os.path.getmtime(os.path.join(cache, folder, "refs", revision))
-        except OSError:
-            return None
-        if written < held["answered"]:
-            return None
-    return str(held["commit"])
+            later = os.path.exists(ref) and os.path.getmtime(ref) >= held["answered"]
+            if not later and os.path.isdir(snapshot):
+                os.makedirs(os.path.dirname(ref), exist_ok=True)
+                with open(draft, "w") as file:
+                    file.write(held["commit"])
+                os.replace(draft, ref)
+        except OSError:  # The client, too, reads from a cache that it cannot write.
+            pass
+
+
+def check_local_dir(call: "Mapping[str, Any]", snapshot: str) -> None:
+    """Raise if local_dir has other bytes than those that the job holds.
+
+    A client that is offline returns whatever is there.
+    """
+    import filecmp
+    import importlib
+
+    if call.get("filename"):
+        paths = [os.path.join(call.get("subfolder") or "", call["filename"])]
+    else:
+        found = (os.path.join(d, f) for d, _, files in os.walk(snapshot) for f in files)
+        paths = importlib.import_module("huggingface_hub.utils").filter_repo_objects(
+            (os.path.relpath(path, snapshot) for path in found),
+            allow_patterns=call.get("allow_patterns"),
+            ignore_patterns=call.get("ignore_patterns"),
+        )
+    for path in paths:
+        held = os.path.join(snapshot, path)
+        local = os.path.join(os.path.expanduser(str(call["local_dir"])), path)
+        if os.path.isfile(held) and not (
+            os.path.isfile(local) and filecmp.cmp(held, local, shallow=False)
+        ):
+            raise OSError(
+                local + " is not the file that this job holds, and the hub's client "
+                "is offline; read it from KETTLE_PATH, or let the client go online"
+            )
 
 
 def by_commit(function: "Callable[..., Any]") -> "Callable[..., Any]":
@@ -69,15 +103,31 @@ def by_commit(function: "Callable[..., Any]") -> "Callable[..., Any]":
 
     @functools.wraps(function)
     def wrapper(*args: "Any", **kwargs: "Any") -> "Any":
+        from huggingface_hub import constants
+
         call = dict(zip(signature.parameters, args), **kwargs)
-        commit = commit_for(call)
-        if commit is not None:
+        names = held_names(call)
+        if not names:
+            return function(*args, **kwargs)
+        own = folder_in(os.environ["KETTLE_JOB_CACHE"], call)
+        usual = getattr(constants, "HF_HUB_CACHE", os.environ["KETTLE_JOB_CACHE"])
+        folder = folder_in(call.get("cache_dir") or usual, call)
+        revision = call.get("revision") or "main"
+        commit = getattr(revision, "resolved", None)  # It may carry its commit.
+        if commit is None and revision in names:
+            commit = names[revision]["commit"]
             place = list(signature.parameters).index("revision")
-            if place < len(args):
+            if folder != own and place < len(args):
                 args = (*args[:place], commit, *args[place + 1 :])
-            else:
+            elif folder != own:
                 kwargs["revision"] = commit
-        return function(*args, **kwargs)
+        result = function(*args, **kwargs)
+        offline = call.get("local_files_only") or constants.HF_HUB_OFFLINE
+        if call.get("local_dir") and offline:
+            check_local_dir(call, os.path.join(own, "snapshots", commit or revision))
+        elif folder != own and not offline and function.__name__ in DOWNLOADS:
+            move_refs(folder, names)
+        return result
 
     return wrapper
 
