@@ -2,12 +2,14 @@ package pull
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"slices"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +20,7 @@ import (
 
 // Programs take an empty file such as _SUCCESS to mean that its folder is whole. So empty files are placed after all others, and
 // the markers of an earlier revision are removed before the first file under their directory changes.
+// Those that the pull was not asked for come back once it has succeeded.
 
 // emptyFiles are those that the node has sent, and that wait for the others. It is safe for concurrent use.
 type emptyFiles struct {
@@ -62,30 +65,44 @@ func (p *Pull) placeEmpty(ctx context.Context, empty *emptyFiles, private bool) 
 	return nil
 }
 
-// oldMarkers has, for each directory that had some of a pull's markers at its start, a function that durably removes those, once.
-// A marker that another pull places later is left alone.
-type oldMarkers map[string]func() error
+// oldMarkers are those that a folder had at the start of a pull, of the pull's own files and of earlier pulls of its source.
+type oldMarkers struct {
+	// remove has, for each directory, a function that durably removes its markers, once. A marker that another pull places later
+	// is left alone.
+	remove map[string]func() error
+	// removed has the fs.FileInfo of each that has gone, by path.
+	removed *sync.Map
+}
 
 func (f *folder) findMarkers(files []source.Entry) oldMarkers {
 	found := map[string]map[string]fs.FileInfo{} // by directory and name
-	for _, e := range files {
+	look := func(e source.Entry, chosen bool) {
 		if !e.IsMarker() {
-			continue
+			return
 		}
-		if dir, info := path.Dir(e.Path), f.lstat(e.Path); info != nil && info.Mode().IsRegular() {
+		if dir, info := path.Dir(e.Path), f.lstat(e.Path); info != nil && info.Mode().IsRegular() && (chosen || info.Size() == 0) {
 			if found[dir] == nil {
 				found[dir] = map[string]fs.FileInfo{}
 			}
 			found[dir][path.Base(e.Path)] = info
 		}
 	}
-	old := oldMarkers{}
+	for _, e := range files {
+		look(e, true)
+	}
+	for _, r := range f.records() {
+		for i := 0; r.isLike(f.own) && i < len(r.Files); i++ {
+			look(source.Entry{Path: r.Files[i].Path, Key: r.Files[i].Key}, false)
+		}
+	}
+	old := oldMarkers{map[string]func() error{}, new(sync.Map)}
 	for rel, markers := range found {
-		old[rel] = sync.OnceValue(func() error {
+		old.remove[rel] = sync.OnceValue(func() error {
 			for name, was := range markers {
 				if err := ignoreAbsent(f.found.use(f.path, rel, func(dir parent) error { return dir.removeVersion(name, was) })); err != nil {
 					return fmt.Errorf("removing %q until the folder is whole again: %w", path.Join(rel, name), err)
 				}
+				old.removed.Store(path.Join(rel, name), was)
 			}
 			return nil
 		})
@@ -93,11 +110,29 @@ func (f *folder) findMarkers(files []source.Entry) oldMarkers {
 	return old
 }
 
+// restoreMarkers puts back the markers that were removed and are not among the pull's files, unless --prune would remove them.
+func (f *folder) restoreMarkers() error {
+	if len(f.markers.remove) == 0 {
+		return nil
+	}
+	for key, was := range f.markers.removed.Range {
+		rel := key.(string)
+		if f.chosen()[rel] || f.prune && !f.doubtful && !f.listed()[rel].IsMarker() {
+			continue
+		}
+		err := f.found.use(f.path, path.Dir(rel), func(dir parent) error { return dir.recreate(path.Base(rel), was.(fs.FileInfo)) })
+		if ignoreAbsent(err) != nil {
+			return fmt.Errorf("putting %q back: %w", rel, err)
+		}
+	}
+	return nil
+}
+
 // removeAbove removes the markers of the directories that contain a file. Other directories stay whole when that file changes.
 func (old oldMarkers) removeAbove(file string) error {
-	for dir := file; dir != "." && len(old) > 0; {
+	for dir := file; dir != "." && len(old.remove) > 0; {
 		dir = path.Dir(dir)
-		if remove := old[dir]; remove != nil {
+		if remove := old.remove[dir]; remove != nil {
 			if err := remove(); err != nil {
 				return err
 			}
@@ -137,4 +172,17 @@ func (f parent) removeVersion(name string, was fs.FileInfo) error {
 		return err
 	}
 	return f.file.Sync()
+}
+
+// recreate makes an empty file like one that was removed, unless another has taken its name.
+func (f parent) recreate(name string, was fs.FileInfo) error {
+	file, err := f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, was.Mode().Perm())
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	owner := was.Sys().(*syscall.Stat_t)
+	_ = file.Chown(int(owner.Uid), int(owner.Gid)) // Only root can give a file away.
+	return errors.Join(file.Close(), f.file.Sync())
 }

@@ -117,3 +117,35 @@ func TestAMarkerIsPlacedOnlyAfterThePruning(t *testing.T) {
 	}
 	wantFiles(t, to, checkpoint("two"))
 }
+
+func TestAnEarlierMarkerThatIsNotPulledIsAwayWhileTheFolderIsAMix(t *testing.T) {
+	for name, c := range map[string]struct {
+		later   map[string]string
+		request pull.Request
+		stays   bool
+	}{
+		"a filter leaves it out": {checkpoint("2"), pull.Request{Filter: source.Filter{Include: []string{"weights"}}}, true},
+		"the revision lacks it":  {map[string]string{"weights": "2"}, pull.Request{}, true},
+		"another replaces it":    {map[string]string{"weights": "2", "step-2.done": ""}, pull.Request{Prune: true}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.request.Target, c.request.To = repo, t.TempDir()
+			marked := func() bool { _, err := os.Lstat(filepath.Join(c.request.To, "_SUCCESS")); return err == nil }
+			first := pull.New(pull.Request{Target: repo, To: c.request.To}, new(notes))
+			if _, err := run(t, first, &localtest.Node{Commit: commit, Files: checkpoint("1")}); err != nil {
+				t.Fatal(err)
+			}
+			o := &order{placed: func(path string) {
+				if marked() {
+					t.Errorf("the marker is there as %s changes", path)
+				}
+			}}
+			if _, err := run(t, pull.New(c.request, o), &localtest.Node{Commit: strings.Repeat("2", 40), Files: c.later}); err != nil {
+				t.Fatal(err)
+			}
+			if marked() != c.stays {
+				t.Errorf("afterwards, that the marker is there is %v", marked())
+			}
+		})
+	}
+}

@@ -537,7 +537,7 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	src.Taken = s.Taken
 	src.Root = s.Root
 	src.ID = s.ID
-	if f, ok := p.destination.(*folder); ok && s.Entry.Key.Size > 0 && len(f.markers) > 0 {
+	if f, ok := p.destination.(*folder); ok && s.Entry.Key.Size > 0 && len(f.markers.remove) > 0 {
 		src.beforeChange = func() error { return f.markers.removeAbove(s.Entry.Path) }
 	}
 	src.Waiting = func() {

@@ -57,7 +57,7 @@ type folder struct {
 	doubtful bool
 	// before has the names of the folder's records from before the lookup.
 	before []string
-	// markers is empty if the folder had none of the pull's markers.
+	// markers is empty until the folder is opened.
 	markers oldMarkers
 }
 
@@ -340,6 +340,9 @@ func (f *folder) finish(ctx context.Context) error {
 	defer f.found.close()
 	if f.single {
 		return nil
+	}
+	if err := f.restoreMarkers(); err != nil {
+		return vfs.Problem(err)
 	}
 	dir, err := openExisting(f.path, ".")
 	if err != nil {
