@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,20 +139,39 @@ func (s *scouts) send(ctx context.Context, scout wire.Addr, o registry.Order) wi
 		if ctx.Err() != nil {
 			return reply
 		}
+		if err == nil {
+			err = s.record(ctx, o, reply.Sightings)
+		}
 		if err != nil {
-			reply.Trouble = err.Error()
+			reply = wire.OrderReply{Trouble: err.Error()}
 		}
 		if reply.Trouble != "" {
 			s.setTrouble(o.Key(), jobs.Clip(fmt.Sprintf("on %s: %s", scout, reply.Trouble)))
 		} else if !reply.Pending {
 			s.setTrouble(o.Key(), "")
 		}
-		var records [][]byte
-		s.fleet.Read(func(t *registry.Table) { records = t.Sighted(s.cfg.Site, o, reply.Sightings, time.Now()) })
-		if s.fleet.Learn(records...); !reply.Pending {
+		if !reply.Pending {
 			return reply
 		}
 	}
+}
+
+// record puts what a scout has seen into the table. A record replaces the whole list of a target's versions, so one that has earlier
+// versions is made only from a table that is up to date. This node may have been replaced as the coordinator without knowing it.
+func (s *scouts) record(ctx context.Context, o registry.Order, sightings []wire.Snapshot) error {
+	var records [][]byte
+	sighted := func(t *registry.Table) { records = t.Sighted(s.cfg.Site, o, sightings, time.Now()) }
+	if s.fleet.Read(sighted); len(records) > 0 && o.Newest > 1 {
+		ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+		defer cancel()
+		unanswered, _, err := s.fleet.CatchUp(ctx, func(string) {})
+		if err != nil || ctx.Err() != nil || slices.Contains(unanswered, s.cfg.Site) {
+			return errcode.New(errcode.Unavailable, "a new version has been seen, and is recorded once the site's voters answer")
+		}
+		s.fleet.Read(sighted)
+	}
+	s.fleet.Learn(records...)
+	return nil
 }
 
 func (s *scouts) setTrouble(key uint64, trouble string) {

@@ -28,6 +28,9 @@ import (
 
 // testSite is some services that share one table and one hub. The first coordinates. Its tests run on a simulated clock.
 type testSite struct {
+	// deposed is set while the coordinator has been replaced, and does not know it.
+	deposed bool
+
 	t        *testing.T
 	machines []*machine
 	// committed has the records that the voters have, and give unless the site is cutOff.
@@ -161,7 +164,12 @@ func (s *testSite) Learn(records ...[]byte) {
 	}
 }
 
-func (*testSite) CatchUp(context.Context, func(string)) ([]string, string, error) {
+func (s *testSite) CatchUp(context.Context, func(string)) ([]string, string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.deposed {
+		return []string{"here"}, "", nil
+	}
 	return nil, "", nil
 }
 
