@@ -76,12 +76,12 @@ func (in *packImport) store(ctx context.Context, group []int, turn <-chan struct
 		return ctx.Err()
 	}
 	table := in.seen.Table(keys)
-	if close(next); !table.WorthHaving(n.store.IsSealed) {
+	if close(next); !table.WorthHaving(n.store.IsImported) {
 		return nil
 	}
 	ordered, lacked := make([][]byte, len(table)), map[source.Key]bool{}
 	for row, key := range table {
-		ordered[row], lacked[key] = contents[key], !n.store.IsSealed(key)
+		ordered[row], lacked[key] = contents[key], !n.store.IsImported(key)
 	}
 	record, err := in.room.ImportPack(ctx, table, ordered)
 	if errors.Is(err, storage.ErrOpen) || errcode.Is(err, errcode.NoSpace) { // The files have room by themselves.
@@ -91,7 +91,7 @@ func (in *packImport) store(ctx context.Context, group []int, turn <-chan struct
 	}
 	n.loop.Post(func() { n.transfer.Imported([]storage.Record{record}) })
 	for i, index := range group {
-		if home, _ := n.store.PackOf(keys[i]); lacked[keys[i]] && home == record.Key {
+		if home, _ := n.store.PackOf(keys[i]); lacked[keys[i]] && home == record.Key && n.store.IsImported(keys[i]) {
 			file, _ := n.store.Record(keys[i])
 			in.room.Imported(index)
 			stored[index] = source.Entry{Path: in.plan.files[index].Path, Key: file.Key, Root: file.Root}

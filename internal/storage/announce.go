@@ -49,8 +49,15 @@ func (s *Store) giveUp(key source.Key) (err error) {
 	if !s.forgetPacked(key) {
 		err = s.erase(key)
 	}
-	if err == nil && s.OnGone != nil {
-		s.OnGone(key)
+	if err == nil {
+		s.announceGone(key)
 	}
 	return err
+}
+
+// announceGone calls OnGone for a key that has been removed, unless a crash could bring it back from a pack.
+func (s *Store) announceGone(key source.Key) {
+	if s.OnGone != nil && (key.Kind == source.Pack || !s.MayHave(key)) {
+		s.OnGone(key)
+	}
 }

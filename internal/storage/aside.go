@@ -21,7 +21,8 @@ import (
 // they have been read and found wrong, or a replacement has been verified. In a kept file even a piece that
 // reads wrong is only put aside, since a failing disk can return wrong bytes for a while too.
 //
-// The bytes stay where they are or, if a thaw has moved the other pieces to a new inode, in the spare.
+// The bytes stay where they are or, if a thaw has moved the other pieces to a new inode, in the spare. A row of a pack
+// always stays where it is; see packs_restore.go.
 
 // MayBeWhole reports whether a file that is not sealed may have all its bytes nonetheless, so that it is no abandoned download.
 func (s *Store) MayBeWhole(key source.Key) bool {
@@ -32,7 +33,7 @@ func (s *Store) MayBeWhole(key source.Key) bool {
 	}
 	if indexed(key) {
 		_, info, _ := s.statData(key)
-		return info.Allocated > 0
+		return info.Allocated > 0 || len(s.packs.spares(key)) > 0
 	}
 	file, err := s.openLedger(key, vfs.Read)
 	if err != nil {
@@ -82,6 +83,9 @@ func (f *File) Reread(ctx context.Context) (gained bool, err error) {
 		f.mu.Lock()
 		pieces := slices.Sorted(maps.Keys(f.aside))
 		f.mu.Unlock()
+		if gained = len(pieces) > 0 && f.restore(); gained {
+			return nil
+		}
 		claims, _, claimsErr := f.ledger.readClaims(f.layout.Pieces())
 		if claimsErr == nil {
 			claimsErr = f.recoverClaims(ctx, pieces, claims)
@@ -101,7 +105,9 @@ func (f *File) Reread(ctx context.Context) (gained bool, err error) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		failed = f.worthKeeping(failed)
+		if len(failed) > 0 {
+			failed = f.worthKeeping(f.withRowFault(failed))
+		}
 		f.writing.Lock()
 		defer f.writing.Unlock()
 		f.mu.Lock()

@@ -61,7 +61,7 @@ func (s *Store) ReadSmall(ctx context.Context, keys []source.Key) Bundle {
 
 // readPacked fills in the elements of a bundle that are in one pack, and records their use.
 func (s *Store) readPacked(ctx context.Context, p *storedPack, indexes []int, file func(int) (source.Key, *slot), b Bundle) {
-	data, err := s.fs.Open(p.path, vfs.Read)
+	data, err := s.fs.Open(s.packs.pathOf(p), vfs.Read)
 	if err != nil {
 		return
 	}
@@ -123,16 +123,24 @@ func (s *Store) touchAll(keys []source.Key) {
 }
 
 // OpenData opens a sealed file for reading, at a path that [Store.Path] or [File.Path] has given. A packed file has no inode, so
-// the result is then a copy in memory.
+// the result is then a copy in memory, with the date of its record's Version.
 func (s *Store) OpenData(path string) (*os.File, error) {
 	if _, at := s.packs.find(path); at == nil {
 		return vfs.OpenFile(path, os.O_RDONLY, 0)
+	}
+	info, err := s.fs.Stat(path)
+	if err != nil {
+		return nil, err
 	}
 	content, err := vfs.ReadFile(s.fs, path)
 	if err != nil {
 		return nil, err
 	}
-	return vfs.MemoryFile(content)
+	file, err := vfs.MemoryFile(content)
+	if err == nil {
+		_ = vfs.SetDate(file, info.Modified) // Only a command that compares the dates would notice, and that fails loudly.
+	}
+	return file, err
 }
 
 // Stat describes a file's sealed data.

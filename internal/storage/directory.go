@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -103,8 +102,7 @@ func (s *Store) takeInventory() error {
 		present[name] = true
 	}
 	var found []Record
-	index := s.readIndex()
-	gitKeys := sync.OnceValue(func() map[source.Key]source.Key { return gitKeysIn(index) })
+	index, packs := s.readIndex(), map[source.Key]string{}
 	for _, name := range names {
 		suffix := filepath.Ext(name)
 		stem := name[:len(name)-len(suffix)]
@@ -114,19 +112,18 @@ func (s *Store) takeInventory() error {
 		case suffix != tempSuffix && err != nil: // not ours
 		case key.Kind == source.Draft:
 			_ = s.fs.Remove(filepath.Join(s.content, name))
-		case suffix == packedSuffix, suffix == addedSuffix:
-			for _, file := range s.mountPack(key, suffix, present, gitKeys) {
-				found = append(found, Record{Key: file, Sealed: true})
-			}
+		case suffix == addedSuffix, suffix == packedSuffix && !present[stem+addedSuffix]:
+			packs[key] = s.path(key, suffix)
 		case suffix == sealedSuffix, suffix == partSuffix && !sealed:
 			found = append(found, Record{Key: key, Sealed: sealed})
-		case suffix == tempSuffix, suffix == partSuffix, suffix == audienceSuffix && !sealed,
+		case suffix == tempSuffix, suffix == partSuffix, suffix == packedSuffix, suffix == audienceSuffix && !sealed,
 			suffix == spareSuffix && (sealed || !present[stem+partSuffix]),
 			suffix == ledgerSuffix && !sealed && !present[stem+partSuffix]:
 			_ = s.fs.Remove(filepath.Join(s.content, name))
 		}
 	}
-	if s.readRecords(found, index); s.Raised() {
+	s.readRecords(found, index)
+	if s.mountPacks(packs, index); s.Raised() {
 		s.removeSuperseded(names)
 	}
 	return nil
@@ -144,12 +141,15 @@ func (s *Store) removeSuperseded(names []string) {
 	}
 }
 
+// startReaders is how many files are read at once as the store opens.
+const startReaders = 16
+
 // readRecords fills in the records of some files, of which only the key and the name's suffix are known. It reads
 // several at once, since a disk with a cold cache spends most of the time waiting.
 func (s *Store) readRecords(found []Record, index map[source.Key]packedRecord) {
-	const readers, batchSize = 16, 256
+	const batchSize = 256
 	var group errgroup.Group
-	group.SetLimit(readers)
+	group.SetLimit(startReaders)
 	for batch := range slices.Chunk(found, batchSize) {
 		group.Go(func() error {
 			for _, r := range batch {
@@ -192,12 +192,18 @@ func (s *Store) erase(key source.Key) error {
 			return err
 		}
 	}
+	s.forget(key)
+	return nil
+}
+
+// forget drops a key's record, and with that its claim on any rows.
+func (s *Store) forget(key source.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.packs.depart(key)
 	s.records.remove(key)
 	s.noteUnrecorded(key)
 	delete(s.needsCopy, key)
-	return nil
 }
 
 // nameSyncs is the state of syncNames.
@@ -249,6 +255,18 @@ func (s *Store) link(from, to string) error {
 			return err
 		}
 	}
+}
+
+// linkOver makes a name lead to the data at a path, whether or not it is taken. The caller syncs the directory.
+func (s *Store) linkOver(path, name string) error {
+	if err := s.link(path, name); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	temp := s.tempPath()
+	if err := s.link(path, temp); err != nil {
+		return err
+	}
+	return errors.Join(s.fs.Rename(temp, name), s.unlink(temp))
 }
 
 // publish makes the complete data at path the key's sealed data, leaving path

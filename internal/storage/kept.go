@@ -162,15 +162,15 @@ func (f *File) checkCopy(ctx context.Context, path string) error {
 	return err
 }
 
-// reclaim turns sealed data back into the part, so that a repair needs no room. It reports false if someone else may
-// have the inode. Twins lose their links, since they have the same damage, so it also does if one is kept by name. After
+// reclaim turns sealed data back into the part, so that a repair needs no room. It reports false for a row, and if someone
+// else may have the inode. Twins lose their links, since they have the same damage, so it also does if one is kept by name. After
 // an error of the disk they stay, since there may be no damage.
 func (f *File) reclaim() (bool, error) {
 	s := f.store
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
 	info, err := f.data.Stat()
-	if err != nil || !f.frozen || f.data.HasWriter() {
+	if _, isRow := f.data.(packedFile); err != nil || isRow || !f.frozen || f.data.HasWriter() {
 		return false, nil //nolint:nilerr // A copy may still work.
 	}
 	names := s.namesOf(f.key, info)

@@ -101,6 +101,9 @@ func (f *File) load(ctx context.Context, serving bool) error {
 		_, noSealed = s.fs.Stat(f.Path())
 		_, noPart = s.fs.Stat(s.path(f.key, partSuffix))
 	}
+	if errors.Is(noSealed, fs.ErrNotExist) && errors.Is(noPart, fs.ErrNotExist) {
+		noSealed = s.fallBack(f.key)
+	}
 	switch {
 	case noSealed == nil:
 		f.frozen = true

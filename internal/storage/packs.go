@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"io"
-	"io/fs"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/pack"
@@ -16,11 +16,9 @@ import (
 )
 
 // A pack arrives, and is served, as any other file. Sealing it also unpacks it, which copies nothing: the data gets a second name,
-// and each of its files gets a record and a place under that name (packfs.go). From then on the files count, and the pack does not.
-// A repair or a removal of the pack's own key leaves the second name alone.
+// and each row becomes a copy of its file (packs_rows.go). A repair or a removal of the pack's own key leaves the second name alone.
 //
-// Invariant: a pack's second name appears only once its data is durable and its files' marks are made, and goes only once each
-// of its files is gone or has a durable place elsewhere.
+// Invariant: a pack's second name appears only once its data is checked and durable, and its files' marks are made.
 
 const (
 	packedSuffix = ".packed"
@@ -28,22 +26,79 @@ const (
 	addedSuffix = ".added"
 )
 
+func isAdded(path string) bool { return strings.HasSuffix(path, addedSuffix) }
+
 // PackHooks tell the owner of a store about packs. Set them before any file is opened.
 type PackHooks struct {
 	// Before is called before a pack's files are stored, in place of OnNew. Fresh are those that the store lacks. If it fails, none is stored.
 	Before func(pack source.Key, all, fresh []source.Key) error
-	// After is given the files that a pack has added.
+	// Moving is called before stored files move to a new pack. If it fails, they stay where they are.
+	Moving func(pack source.Key, files []source.Key) error
+	// Found is called with the files that the store lacks of a pack which could not be read at the start. If it fails, they stay unknown.
+	Found func(pack source.Key, files []source.Key) error
+	// After is given the files that a pack has added or repaired. Those that are open are whole and sealed by then.
 	After func(pack source.Key, files []Record)
 	// Gone is called once a pack has no files any more.
 	Gone func(pack source.Key)
 }
 
-// PackOf returns the pack that has a file's bytes, if any has. It does no I/O.
+// usePacks gives the store its filesystem.
+func (s *Store) usePacks(fsys vfs.FS) {
+	s.packs = newPackFS(fsys)
+	s.fs, s.packs.loosened = s.packs, s.loosened
+	s.records.placed = func(key source.Key) bool { return s.packs.place(key) != nil }
+	s.PackHooks = PackHooks{
+		Before: func(source.Key, []source.Key, []source.Key) error { return nil },
+		Moving: func(pack source.Key, files []source.Key) error { return s.PackHooks.Before(pack, files, nil) },
+		Found:  func(source.Key, []source.Key) error { return nil },
+		After:  func(source.Key, []Record) {},
+		Gone:   func(source.Key) {},
+	}
+}
+
+// loosened follows the loss of a key's place. From now on the file takes room, and needs a mark, of its own.
+func (s *Store) loosened(key source.Key) {
+	s.mu.Lock()
+	if p, stored := s.records.byKey[key]; stored {
+		s.records.put(p.unpack(key))
+	}
+	s.mu.Unlock()
+	if s.OnNew != nil {
+		s.OnNew(key)
+	}
+}
+
+// PackOf returns the pack that has a file's data, if any has. It does no I/O.
 func (s *Store) PackOf(key source.Key) (_ source.Key, packed bool) {
 	if at := s.packs.place(key); at != nil {
 		return at.pack.key, true
 	}
 	return source.Key{}, false
+}
+
+// PacksOf returns every pack in which the next start would find a file, even one that has been removed. That of PackOf is the first.
+// It does no I/O.
+func (s *Store) PacksOf(key source.Key) (packs []source.Key) {
+	s.packs.mu.RLock()
+	defer s.packs.mu.RUnlock()
+	for at := range s.packs.slotsOf(key) {
+		if packs = append(packs, at.pack.key); at.use == placed {
+			packs[0], packs[len(packs)-1] = at.pack.key, packs[0]
+		}
+	}
+	return packs
+}
+
+// MayHave is Has, but also counts what may yet turn up: a removed file that a pack still has, and any small file while some pack
+// cannot be read. For a pack it counts the second name. It does no I/O.
+func (s *Store) MayHave(key source.Key) bool {
+	if s.Has(key) {
+		return true
+	}
+	p := s.packs
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.first[key] != nil || p.packs[key] != nil || p.unread[key] != "" || len(p.unread) > 0 && pack.Fits(key)
 }
 
 // Unpacked returns the files of a pack that has been unpacked, or nil. The caller must not change them. It does no I/O.
@@ -54,45 +109,27 @@ func (s *Store) Unpacked(key source.Key) pack.Table {
 	return nil
 }
 
-// Packs returns the records of the packs that have been unpacked, which [Store.Inventory] leaves out. It does no I/O.
+// Packs returns the records that [Store.Inventory] leaves out: those of the packs whose files stand for them. It does no I/O.
 func (s *Store) Packs() (records []Record) {
-	for _, p := range s.packs.all() {
-		if r, found := s.Record(p.key); found {
-			records = append(records, r)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, p := range s.records.byKey {
+		if s.isUnpacked(key) {
+			records = append(records, p.unpack(key))
 		}
 	}
+	slices.SortFunc(records, func(a, b Record) int { return a.Key.Compare(b.Key) })
 	return records
 }
 
-// isUnpacked reports whether a key names a pack whose files stand for it.
+// isUnpacked reports whether a key names a pack whose files stand for it: one that is sealed, or cannot be read. The caller holds mu.
 func (s *Store) isUnpacked(key source.Key) bool {
-	return key.Kind == source.Pack && s.packs.pack(key) != nil
-}
-
-func (p *packFS) pack(key source.Key) *storedPack {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	return p.packs[key]
-}
-
-func (p *packFS) all() (packs []*storedPack) {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	for _, stored := range p.packs {
-		packs = append(packs, stored)
+	if key.Kind != source.Pack {
+		return false
 	}
-	slices.SortFunc(packs, func(a, b *storedPack) int { return a.key.Compare(b.key) })
-	return packs
-}
-
-// enter returns the pack of a key, which it adds if it is new.
-func (p *packFS) enter(key source.Key, path string, table pack.Table) *storedPack {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.packs[key] == nil {
-		p.packs[key] = newStoredPack(key, path, table)
-	}
-	return p.packs[key]
+	s.packs.mu.RLock()
+	defer s.packs.mu.RUnlock()
+	return s.packs.unread[key] != "" || s.packs.packs[key] != nil && !s.records.byKey[key].sum.IsZero()
 }
 
 // readPack calls use with the whole of a pack and its table. It fails with ErrDigest if that table is not the key's.
@@ -136,17 +173,19 @@ func (f *File) unpack(ctx context.Context) error {
 	s := f.store
 	s.packing.RLock()
 	defer s.packing.RUnlock()
-	path := s.path(f.key, packedSuffix)
-	if known := s.packs.pack(f.key); known != nil {
-		path = known.path
-		if info, err := s.fs.Stat(path); err == nil && info.Inode == f.stamp.Inode && !slices.ContainsFunc(known.table, s.lacks) {
+	known := s.packs.knownPath(f.key)
+	added := f.imported || isAdded(known)
+	if table := s.Unpacked(f.key); table != nil && added == isAdded(known) && !slices.ContainsFunc(table, s.lacks) {
+		if info, err := s.fs.Stat(known); err == nil && info.Inode == f.stamp.Inode && !f.imported {
 			return nil
 		}
-	} else if f.imported {
-		path = s.path(f.key, addedSuffix)
 	}
 	return readPack(ctx, f.key, checked{f.excerpt(f.data)}, func(whole []byte, table pack.Table) (err error) {
-		files := s.describeFiles(whole, table, path == s.path(f.key, addedSuffix))
+		var files []rowRecord
+		rest, used := whole[table.Start():], now()
+		for row, key := range table {
+			files, rest = appendRow(files, row, key, rest[:key.Size], added, used), rest[key.Size:]
+		}
 		all, fresh := make([]source.Key, len(files)), make([]source.Key, 0, len(files))
 		for i, file := range files {
 			if all[i] = file.Key; s.lacks(file.Key) {
@@ -156,42 +195,69 @@ func (f *File) unpack(ctx context.Context) error {
 		if err := s.PackHooks.Before(f.key, all, fresh); err != nil {
 			return err
 		}
-		if err := s.linkOver(f.Path(), path); err != nil {
+		p, err := s.namePack(f.Path(), f.key, table, added)
+		if err != nil {
 			return err
 		}
-		if err := s.syncNames(); err != nil {
-			return err
+		info, err := f.data.Stat() // The new link has changed it.
+		if err == nil {
+			f.stamp = info
 		}
-		if f.stamp, err = f.data.Stat(); err != nil { // The new link has changed it.
-			return err
-		}
-		s.PackHooks.After(f.key, s.takeIn(s.packs.enter(f.key, path, table), f.stamp, files))
-		return nil
+		s.PackHooks.After(f.key, s.takeIn(p, f.stamp, files, f.imported))
+		s.packs.setUnread(f.key, "")
+		s.keepBallast()
+		return err
 	})
+}
+
+// namePack durably gives a checked pack at some path its second name, in place of any older data, and enters it. A pack that has once
+// been imported stays so. The caller holds packing.
+func (s *Store) namePack(from string, key source.Key, table pack.Table, added bool) (*storedPack, error) {
+	path, known := s.path(key, packedSuffix), s.packs.knownPath(key)
+	if added || isAdded(known) {
+		path = s.path(key, addedSuffix)
+	}
+	if err := s.linkOver(from, path); err != nil {
+		return nil, err
+	}
+	if err := s.syncNames(); err != nil {
+		return nil, err
+	}
+	p := s.packs.enter(key, path, table)
+	if known != "" && known != path {
+		_ = s.unlink(known) // or the next start will
+	}
+	return p, nil
 }
 
 func (s *Store) lacks(key source.Key) bool { return !s.IsSealed(key) }
 
-// rowRecord is the record of one key in a row of a pack.
+// rowRecord is the record of one key in a row of a pack. It is Proven if the row has read right.
 type rowRecord struct {
 	Record
 	row int
 }
 
-// describeFiles returns the records of the files in a pack that is right.
-func (s *Store) describeFiles(whole []byte, table pack.Table, withGitKeys bool) []rowRecord {
-	files, rest, used := make([]rowRecord, 0, len(table)), whole[table.Start():], now()
-	for row, key := range table {
-		content, h := rest[:key.Size], header{sum: key.Digest, used: used}
-		if rest = rest[key.Size:]; key.Kind != source.SHA256 {
-			h.sum = sha256.Sum256(content)
-		}
-		h.root = smallRoot(content, h.sum)
-		if files = append(files, rowRecord{h.record(key), row}); withGitKeys {
-			files = append(files, rowRecord{h.record(gitKeyOf(content)), row})
-		}
+// appendRow appends the records of a row that is right: that of its key, and perhaps that of its GitBlob twin.
+func appendRow(files []rowRecord, row int, key source.Key, content []byte, withGitKey bool, used time.Time) []rowRecord {
+	record := provenRecord(key, content, used)
+	if files = append(files, rowRecord{record, row}); withGitKey {
+		record.Key = gitKeyOf(content)
+		files = append(files, rowRecord{record, row})
 	}
 	return files
+}
+
+// provenRecord returns the record of a small file, given its right bytes.
+func provenRecord(key source.Key, content []byte, used time.Time) Record {
+	h := header{sum: key.Digest, used: used}
+	if key.Kind != source.SHA256 {
+		h.sum = sha256.Sum256(content)
+	}
+	h.root = smallRoot(content, h.sum)
+	record := h.record(key)
+	record.Proven = true
+	return record
 }
 
 func gitKeyOf(content []byte) source.Key {
@@ -202,264 +268,81 @@ func gitKeyOf(content []byte) source.Key {
 	return key
 }
 
-// takeIn gives a place and a record to those of a pack's files that the store lacks, and returns their records. A file that is open
-// is being fetched by itself, and is left to that.
-func (s *Store) takeIn(p *storedPack, whole vfs.Info, files []rowRecord) []Record {
+// slotOf returns the slot of a pack that a record is for.
+func (s *Store) slotOf(p *storedPack, file rowRecord) *slot {
+	if file.Key == p.table[file.row] {
+		return &p.slots[file.row]
+	}
+	return s.packs.gitSlot(p, file.row, file.Key.Digest)
+}
+
+// takeIn makes each row of a pack a copy of its file, and returns the records of the files whose data a row has become. That is so for
+// each file that has no proven data, whether it is absent, damaged or open. An import also gathers the files that are in pulled
+// packs, where they have no twins. The caller holds packing.
+func (s *Store) takeIn(p *storedPack, whole vfs.Info, files []rowRecord, imported bool) []Record {
 	taken := make([]Record, 0, len(files))
 	for _, file := range files {
-		at := &p.slots[file.row]
-		file.Proven, file.closed = true, markOf(s.packs.describe(at, whole))
-		if s.takeInNew(file.Record, at) || s.takeInBegun(file.Record, at) {
+		at := s.slotOf(p, file)
+		file.closed = markOf(s.packs.describe(at, whole))
+		if isNew, needed := s.takeInNew(file.Record, at, imported); isNew || needed && s.replaceData(file.Record, at) {
 			taken = append(taken, file.Record)
 		}
 	}
-	return taken
+	return slices.DeleteFunc(taken, func(r Record) bool { return !r.Proven })
 }
 
-// takeInNew is takeIn for a key of which the store has nothing.
-func (s *Store) takeInNew(r Record, at *slot) bool {
+// takeInNew is takeIn for a key of which the store has nothing. For any other it reports whether the row should replace the data.
+func (s *Store) takeInNew(r Record, at *slot, imported bool) (isNew, needed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.records.has(r.Key) || s.open[r.Key] != nil || s.busy[r.Key] != nil {
-		return false
+	known, stored := s.records.byKey[r.Key]
+	if s.packs.revive(at); stored || s.open[r.Key] != nil || s.busy[r.Key] != nil {
+		place := s.packs.place(r.Key)
+		return false, r.Proven && (!known.proven || imported && place != nil && !isAdded(s.packs.pathOf(place.pack)))
 	}
 	s.packs.move(r.Key, at)
 	s.redeem(r.Key)
 	s.records.put(r)
-	return true
+	return true, false
 }
 
-// takeInBegun is takeIn for a key that has an unfinished or a damaged file.
-func (s *Store) takeInBegun(r Record, at *slot) bool {
-	if !s.lacks(r.Key) || !s.acquireIdle(r.Key) {
+// replaceData makes a row that is right the data of a key, once nobody else is opening or closing that, and reports whether it has.
+func (s *Store) replaceData(r Record, at *slot) bool {
+	for {
+		f, err := s.acquire(context.Background(), r.Key)
+		if err != nil {
+			return false
+		} else if f == nil {
+			defer s.release(r.Key, nil)
+			return s.moveIn(r, at)
+		}
+		var took bool
+		if f.change(context.Background(), func(context.Context) error { took = f.takeRow(r, at); return nil }) == nil {
+			return took
+		}
+		_ = f.Close() // It has failed for good, and its owner will find that in Err.
+	}
+}
+
+// moveIn is replaceData for a key that the caller has to itself. It needs no sync and no room, since the next start would do the same.
+func (s *Store) moveIn(r Record, at *slot) bool {
+	if !s.packs.move(r.Key, at) {
 		return false
 	}
-	defer s.release(r.Key, nil)
-	if !s.lacks(r.Key) || s.erase(r.Key) != nil || s.syncNames() != nil { // After a crash, its old file would hide the new one.
-		return false
-	}
-	s.packs.move(r.Key, at)
 	s.remember(r)
+	for _, suffix := range []string{partSuffix, spareSuffix, sealedSuffix, audienceSuffix} {
+		_ = s.packs.FS.Remove(s.path(r.Key, suffix))
+	}
 	return true
 }
 
-// acquireIdle is acquire, but fails at once for a key that is open or busy.
-func (s *Store) acquireIdle(key source.Key) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.open[key] != nil || s.busy[key] != nil {
-		return false
-	}
-	s.busy[key] = make(chan struct{})
-	return true
-}
-
-// mountPack gives places to the files of a pack as the store opens, and returns their keys. Present has the names in the directory:
-// a file that has data of its own keeps that. GitKeys has the GitBlob key of each SHA256 key, as far as the index knows.
-// A pack whose table cannot be read stays on the disk, for the next start.
-func (s *Store) mountPack(key source.Key, suffix string, present map[string]bool, gitKeys func() map[source.Key]source.Key,
-) (keys []source.Key) {
-	data, err := s.fs.Open(s.path(key, suffix), vfs.Read)
-	if err != nil {
-		return nil
-	}
-	defer data.Close()
-	table, err := pack.ReadTable(key, data)
-	if err != nil || s.isUnpacked(key) {
-		return nil
-	}
-	p := s.packs.enter(key, s.path(key, suffix), table)
-	mount := func(file source.Key, at *slot) {
-		if name := file.String(); !present[name+sealedSuffix] && !present[name+partSuffix] && s.packs.place(file) == nil {
-			s.packs.move(file, at)
-			keys = append(keys, file)
-		}
-	}
-	for row, file := range table {
-		at := &p.slots[row]
-		if mount(file, at); suffix != addedSuffix {
-			continue
-		} else if git, known := gitKeys()[file]; known {
-			mount(git, at)
-		} else if content, err := at.read(data); err == nil && sha256.Sum256(content) == file.Digest {
-			mount(gitKeyOf(content), at)
-		}
-	}
-	return keys
-}
-
-func gitKeysIn(index map[source.Key]packedRecord) map[source.Key]source.Key {
-	gitKeys := map[source.Key]source.Key{}
-	for key, entry := range index {
-		if key.Kind == source.GitBlob {
-			gitKeys[contentKey(entry.sum, key.Size)] = key
-		}
-	}
-	return gitKeys
-}
-
-func (s *slot) read(whole io.ReaderAt) ([]byte, error) {
-	content := make([]byte, s.key().Size)
-	if n, err := whole.ReadAt(content, int64(s.offset)); n < len(content) {
-		return content, err
-	}
-	return content, nil
-}
-
-// BrokenPacks returns the packs of which some file has been removed. Repack gives their room back. It does no I/O.
-func (s *Store) BrokenPacks() (broken []source.Key) {
-	s.packs.mu.Lock()
-	untidy := s.packs.untidy
-	s.packs.untidy = false
-	s.packs.mu.Unlock()
-	if !untidy {
-		return nil
-	}
-	var empty []source.Key // They go first, since the others need room.
-	for _, p := range s.packs.all() {
-		if len(s.packs.inUse(p)) == 0 {
-			empty = append(empty, p.key)
-		} else if !s.HasAll(p.table) {
-			broken = append(broken, p.key)
-		}
-	}
-	if broken = append(empty, broken...); len(broken) > 0 {
-		s.packs.markUntidy() // Repack may fail.
-	}
-	return broken
-}
-
-func (p *packFS) markUntidy() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.untidy = true
-}
-
-// inUse returns the slots of a pack that are the place of some key.
-func (p *packFS) inUse(stored *storedPack) (slots []*slot) {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	for i := range stored.slots {
-		if stored.slots[i].names > 0 {
-			slots = append(slots, &stored.slots[i])
-		}
-	}
-	return slots
-}
-
-// Repack removes a pack, once the files that are left in it have moved to a new one. It fails with ErrOpen unless the pack's own
-// key has been removed. After any error, those files are still stored.
-func (s *Store) Repack(key source.Key) error {
-	s.packing.Lock()
-	defer s.packing.Unlock()
-	old := s.packs.pack(key)
-	if old == nil {
-		return nil
-	} else if s.Has(key) {
-		return ErrOpen
-	}
-	if left := s.packs.inUse(old); len(left) == len(old.slots) { // They are all back.
-		return nil
-	} else if len(left) > 0 {
-		if err := s.moveOut(old, left); err != nil {
-			return vfs.Problem(err)
-		}
-	}
-	if err := s.unlink(old.path); err != nil {
-		return vfs.Problem(err)
-	}
-	s.packs.mu.Lock()
-	delete(s.packs.packs, key)
-	s.packs.mu.Unlock()
-	err := s.syncNames()
-	s.PackHooks.Gone(key)
-	return vfs.Problem(err)
-}
-
-// moveOut copies some slots of a pack to a new one, as they are, and makes that their files' place.
-func (s *Store) moveOut(old *storedPack, left []*slot) error {
-	table := make(pack.Table, len(left))
-	for row, at := range left {
-		table[row] = at.key()
-	}
-	key, whole := table.Key(), table.Head()
-	data, err := s.fs.Open(old.path, vfs.Read)
-	if err != nil {
-		return err
-	}
-	defer data.Close()
-	var keys []source.Key
-	var rows []int
-	suffix := old.path[len(s.path(old.key, "")):]
-	for row, at := range left {
-		content, err := at.read(data)
-		if err != nil && !errors.Is(err, io.EOF) { // The zeros for a pack that was cut short are found as any other damage is.
-			return err
-		}
-		whole, keys, rows = append(whole, content...), append(keys, table[row]), append(rows, row)
-		for _, twin := range s.Alike(contentKey(table[row].Digest, table[row].Size)) {
-			if suffix == addedSuffix && twin != table[row] && s.packs.place(twin) == at {
-				keys, rows = append(keys, twin), append(rows, row)
-			}
-		}
-	}
-	if err := s.PackHooks.Before(key, keys, nil); err != nil {
-		return err
-	}
-	path := s.path(key, suffix)
-	if known := s.packs.pack(key); known != nil {
-		path = known.path
-	}
-	temp := s.tempPath()
-	defer func() { _ = s.unlink(temp) }()
-	if err := s.packs.writeWhole(temp, append(whole, table.Tail()...), true); err != nil {
-		return err
-	}
-	if err := errors.Join(s.fs.Rename(temp, path), s.syncNames()); err != nil {
-		return err
-	}
-	s.packs.moveAll(keys, rows, old, s.packs.enter(key, path, table))
-	if len(s.packs.inUse(old)) > 0 { // A twin has no record just now.
-		return ErrOpen
-	}
-	return nil
-}
-
-// moveAll moves some keys to rows of another pack, unless they have lost their places meanwhile.
-func (p *packFS) moveAll(keys []source.Key, rows []int, from, to *storedPack) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for i, key := range keys {
-		if at := p.places[key]; at != nil && at.pack == from {
-			at.names--
-			p.places[key] = &to.slots[rows[i]]
-			to.slots[rows[i]].names++
-		}
-	}
-}
-
-// forgetPacked is erase for a packed file, and reports whether the key was that of one.
+// forgetPacked is erase for a file whose data is a row, and reports whether the key was that of one. It does no I/O.
 func (s *Store) forgetPacked(key source.Key) bool {
-	s.packs.markUntidy()
-	if !s.packs.move(key, nil) {
-		return false
+	packed := s.packs.place(key) != nil
+	if packed {
+		s.forget(key)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.records.remove(key)
-	return true
-}
-
-// linkOver makes a name lead to the data at a path, whether or not it is taken. The caller syncs the directory.
-func (s *Store) linkOver(path, name string) error {
-	if err := s.link(path, name); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	temp := s.tempPath()
-	if err := s.link(path, temp); err != nil {
-		return err
-	}
-	return errors.Join(s.fs.Rename(temp, name), s.unlink(temp))
+	return packed
 }
 
 // GiveWay gives back the room that is reserved for some files, since their pack is about to take it.
@@ -468,21 +351,6 @@ func (s *Store) GiveWay(files []source.Key) {
 	defer s.mu.Unlock()
 	for _, key := range files {
 		s.redeem(key)
-	}
-}
-
-// usePacks gives the store its filesystem.
-func (s *Store) usePacks(fsys vfs.FS) {
-	s.packs = newPackFS(fsys)
-	s.fs, s.packs.loosened = s.packs, func(key source.Key) {
-		if s.OnNew != nil { // It may have had no mark of its own.
-			s.OnNew(key)
-		}
-	}
-	s.PackHooks = PackHooks{
-		Before: func(source.Key, []source.Key, []source.Key) error { return nil },
-		After:  func(source.Key, []Record) {},
-		Gone:   func(source.Key) {},
 	}
 }
 

@@ -34,10 +34,12 @@ func (s *Store) PutPack(ctx context.Context, table pack.Table, contents [][]byte
 func (s *Store) putPack(ctx context.Context, table pack.Table, contents [][]byte, imported bool) (_ Record, err error) {
 	key := table.Key()
 	f, err := s.Open(ctx, key)
-	if err != nil {
+	shared := err != nil
+	if !shared {
+		defer func() { err = errors.Join(err, f.Close()) }()
+	} else if f = s.openAndSealed(key); f == nil { // A pack stays open for a while after it has come, or has been served.
 		return Record{}, err
 	}
-	defer func() { err = errors.Join(err, f.Close()) }()
 	whole, release := PackBuffer(key.Size)
 	defer release()
 	whole = append(whole[:0], table.Head()...)
@@ -50,7 +52,20 @@ func (s *Store) putPack(ctx context.Context, table pack.Table, contents [][]byte
 	f.changing.Lock()
 	f.imported = imported
 	f.changing.Unlock()
-	return f.Seal(ctx)
+	record, err := f.Seal(ctx)
+	if err != nil && shared { // Its owner sees to that.
+		err = ErrOpen
+	}
+	return record, err
+}
+
+func (s *Store) openAndSealed(key source.Key) *File {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.records.byKey[key].sum.IsZero() {
+		return nil
+	}
+	return s.open[key]
 }
 
 // writeAll gives a file the pieces that it lacks.
@@ -71,12 +86,17 @@ func (f *File) writeAll(whole []byte) error {
 	return nil
 }
 
-// ImportPacked is Import for the files at some indexes, whose SHA256 keys are known. It imports only those that the store has in packs
-// already, and that are right on the disk. The others get a zero record.
+// IsImported reports whether the file of a SHA256 key is sealed as an import would leave it: with its GitBlob twin. It does no I/O.
+func (s *Store) IsImported(key source.Key) bool {
+	return s.IsSealed(key) && slices.ContainsFunc(s.Twins(key), func(twin source.Key) bool { return twin.Kind == source.GitBlob })
+}
+
+// ImportPacked is Import for the files at some indexes, whose SHA256 keys are known. It imports only those that the store has in
+// imported packs already, and that are right on the disk. The others get a zero record.
 func (r *Reservation) ImportPacked(ctx context.Context, indexes []int, keys []source.Key) ([]Record, error) {
 	s, keys := r.store, slices.Clone(keys)
 	for i, key := range keys {
-		if _, packed := s.PackOf(key); !packed {
+		if at := s.packs.place(key); at == nil || !isAdded(s.packs.pathOf(at.pack)) || !s.IsImported(key) {
 			keys[i] = source.Key{}
 		}
 	}

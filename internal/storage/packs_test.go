@@ -70,7 +70,7 @@ func (p samplePack) expect(t *testing.T, s *Store, rows ...int) {
 }
 
 func repackAll(s *Store) (err error) {
-	for _, key := range s.BrokenPacks() {
+	for _, key := range s.BrokenPacks(false) {
 		if err = s.Remove(key); err == nil {
 			err = s.Repack(key)
 		}

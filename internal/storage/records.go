@@ -14,9 +14,10 @@ type records struct {
 	byKey map[source.Key]packedRecord
 	// aliases are the sealed keys that do not state their content's SHA-256, by the key that would.
 	aliases map[source.Key][]source.Key
-	// files and bytes are totals, in which twins count once.
-	files int
-	bytes int64
+	// files and bytes are totals, in which twins count once. Bytes leaves out the files whose data is a row, since the packs count those.
+	files  int
+	bytes  int64
+	placed func(source.Key) bool
 	// unindexed is set if the index is out of date.
 	unindexed bool
 }
@@ -27,6 +28,7 @@ type packedRecord struct {
 	used      int64         // in nanoseconds since 1970, or zero
 	closed    mark
 	proven    bool
+	placed    bool
 }
 
 func (p packedRecord) header() header {
@@ -44,7 +46,9 @@ func (p packedRecord) unpack(key source.Key) Record {
 }
 
 func newRecords() records {
-	return records{byKey: map[source.Key]packedRecord{}, aliases: map[source.Key][]source.Key{}}
+	return records{
+		byKey: map[source.Key]packedRecord{}, aliases: map[source.Key][]source.Key{}, placed: func(source.Key) bool { return false },
+	}
 }
 
 func (rs *records) has(key source.Key) bool {
@@ -55,7 +59,7 @@ func (rs *records) has(key source.Key) bool {
 func (rs *records) put(r Record) {
 	rs.remove(r.Key)
 	rs.unindexed = rs.unindexed || indexed(r.Key)
-	packed := packedRecord{proven: r.Proven, closed: r.closed}
+	packed := packedRecord{proven: r.Proven, closed: r.closed, placed: rs.placed(r.Key)}
 	if r.Sealed {
 		packed.sum = r.SHA256
 		packed.root = r.Root
@@ -68,10 +72,7 @@ func (rs *records) put(r Record) {
 		return
 	}
 	content := contentKey(packed.sum, r.Key.Size)
-	if len(rs.twins(content)) == 0 {
-		rs.files++
-		rs.bytes += r.Key.Size
-	}
+	rs.count(content, packed, 1)
 	rs.byKey[r.Key] = packed
 	if !packed.sum.IsZero() && r.Key != content {
 		rs.aliases[content] = append(rs.aliases[content], r.Key)
@@ -95,9 +96,17 @@ func (rs *records) remove(key source.Key) {
 	} else {
 		delete(rs.aliases, content)
 	}
-	if len(rs.twins(content)) == 0 {
-		rs.files--
-		rs.bytes -= key.Size
+	rs.count(content, packed, -1)
+}
+
+// count adds a record to the totals, or takes it out. The record is not in byKey meanwhile.
+func (rs *records) count(content source.Key, p packedRecord, sign int) {
+	twins := rs.twins(content)
+	if len(twins) == 0 {
+		rs.files += sign
+	}
+	if !p.placed && !slices.ContainsFunc(twins, func(twin source.Key) bool { return !rs.byKey[twin].placed }) {
+		rs.bytes += int64(sign) * content.Size
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,11 @@ func (f *File) recover(ctx context.Context, serving bool) error {
 	h, err := f.rebuild(ctx)
 	if err != nil {
 		return err
+	}
+	if !f.table.complete() && f.restore() {
+		return nil
+	} else if !f.table.complete() {
+		maps.Copy(f.aside, f.worthKeeping(f.withRowFault(f.aside)))
 	}
 	h.used = cmp.Or(h.used, now())
 	_, closedToUs := f.data.(refused)
@@ -87,6 +93,7 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 	// The bytes of a kept file may be good although their claims are lost; see recoverClaims.
 	unproven := unclaimed && f.key.Kind != source.URL && f.store.Kept(f.key) &&
 		(f.frozen || f.looksWhole() && !f.hasBlank(claims) || f.mayHaveSpare())
+	unproven = unproven || unclaimed && indexed(f.key) && f.mayHaveSpare() // Its claim is never on the disk.
 	for piece, claim := range claims {
 		if claim.Hash.IsZero() && (claimsErr != nil || unproven) {
 			failed[piece] = cmp.Or(claimsErr, ErrChanged)

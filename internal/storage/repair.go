@@ -18,7 +18,7 @@ func (f *File) Recheck(piece int) (ok bool, err error) {
 			return nil
 		}
 		_, fault := f.provePiece(ctx, f.data, piece, Claim{Hash: claim.Hash})
-		if ok = fault == nil; ok || ctx.Err() != nil {
+		if ok = fault == nil || f.restore(); ok || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		return f.giveUp(faults{piece: fault}, f.frozen)
@@ -43,6 +43,9 @@ func (f *File) Verify(ctx context.Context) (ok bool, err error) {
 		}
 		if ok = same && len(failed) == 0; ok {
 			f.stamp, f.proven, f.spoilt = info, time.Now(), false
+			return nil
+		}
+		if ok = f.restore(); ok {
 			return nil
 		}
 		err = f.giveUp(failed, f.frozen || !same)
@@ -106,7 +109,7 @@ func differing(ours, theirs []manifest.Hash) (pieces []int) {
 // stay in the ledger, since the next Open checks those anyway. The caller holds changing. Only Close interrupts it,
 // since a half-finished thaw would leave the file useless to its other users.
 func (f *File) giveUp(failed faults, move bool) error {
-	aside := f.worthKeeping(failed)
+	aside := f.worthKeeping(f.withRowFault(failed))
 	f.syncing.Lock()
 	defer f.syncing.Unlock()
 	f.writing.Lock()

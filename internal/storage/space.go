@@ -32,8 +32,8 @@ func (s *Store) SetMargin(bytes int64) {
 	s.margin = bytes
 }
 
-// Size returns the number of files and the sum of their full sizes. Twins count
-// once. It does no I/O.
+// Size returns the number of files and the sum of their full sizes. Twins count once, and every row of a pack counts, whether or not
+// it is a file's data. It does no I/O.
 func (s *Store) Size() (files int, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -42,7 +42,7 @@ func (s *Store) Size() (files int, bytes int64) {
 
 func (s *Store) size() (files int, bytes int64) {
 	files = s.records.files
-	bytes = s.records.bytes
+	bytes = s.records.bytes + s.packs.bytes.Load()
 	for key := range s.unrecorded {
 		files, bytes = files+1, bytes+key.Size
 	}
@@ -97,9 +97,9 @@ func (s *Store) Capacity() (evict.Room, error) {
 	disk := cmp.Or(vfs.Capacity(s.content), math.MaxInt64) // Files that share blocks, or have just gone, count twice below.
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	bytes := s.records.bytes
+	bytes := s.records.bytes + s.packs.bytes.Load()
 	for key, r := range s.records.byKey {
-		if r.sum.IsZero() { // It has not all its blocks.
+		if r.sum.IsZero() && !r.placed { // It has not all its blocks.
 			bytes -= key.Size
 		}
 	}
@@ -110,16 +110,18 @@ func (s *Store) Capacity() (evict.Room, error) {
 
 // Frees returns the disk space that removing each stored file would give back.
 // That is none if a delivered copy shares the data. Twins get equal shares,
-// although it takes the removal of them all to free any.
+// although it takes the removal of them all to free any. A row's room comes back with [Store.Repack].
 func (s *Store) Frees() map[source.Key]int64 {
 	infos, names := map[source.Key]vfs.Info{}, map[uint64]int{}
-	for _, r := range s.Inventory() {
-		if path, info, ok := s.statData(r.Key); ok && !s.fs.Cloned(path) {
-			infos[r.Key] = info
+	frees := map[source.Key]int64{}
+	for _, key := range s.Keys() {
+		if at := s.packs.place(key); at != nil {
+			frees[key] = key.Size / int64(s.packs.describe(at, vfs.Info{}).Links)
+		} else if path, info, ok := s.statData(key); ok && !s.fs.Cloned(path) {
+			infos[key] = info
 			names[info.Inode]++
 		}
 	}
-	frees := map[source.Key]int64{}
 	for key, info := range infos {
 		if n := names[info.Inode]; info.Links <= n {
 			frees[key] = info.Allocated / int64(n)

@@ -106,7 +106,8 @@ type Store struct {
 	// have yet to write. That would otherwise count the file twice.
 	allocating sync.RWMutex
 
-	// packing is held while a pack is removed, and for reading while one is unpacked. It is taken before indexing and mu.
+	ballast ballast
+	// packing is held while a pack is removed or found, and for reading while one is unpacked. It is taken before the locks of small files.
 	packing  sync.RWMutex
 	indexing sync.Mutex // serialises saveIndex; taken before mu
 	sharing  sync.Mutex // serialises the decisions on hard links; taken before mu
@@ -258,7 +259,8 @@ func (s *Store) Remove(key source.Key) error {
 	if s.Reserved(key) {
 		return ErrOpen
 	}
-	if err := s.giveUp(key); err != nil {
+	packed := s.packs.place(key) != nil
+	if err := s.giveUp(key); err != nil || packed {
 		return vfs.Problem(err)
 	}
 	return vfs.Problem(s.syncNames())

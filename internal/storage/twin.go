@@ -112,7 +112,7 @@ func (f *File) GatherTwins(ctx context.Context) error {
 		together := s.namesOf(f.key, f.stamp)
 		for _, twin := range s.Alike(f.key)[1:] {
 			apart := err == nil && f.frozen && !f.spoilt && slices.Contains(together, f.key) && !slices.Contains(together, twin)
-			if apart && !s.isolated(twin) && !s.Exposed(twin) && !s.Exposed(f.key) && !f.data.HasWriter() {
+			if _, isRow := f.data.(packedFile); apart && !isRow && !s.isolated(twin) && !s.Exposed(twin) && !s.Exposed(f.key) && !f.data.HasWriter() {
 				err = s.follow(ctx, twin, f)
 			}
 		}

@@ -103,6 +103,9 @@ func (s *openFiles) reportStored() {
 func (s *openFiles) imported(records []storage.Record) {
 	for _, r := range records {
 		if sl := s.slots[r.Key]; sl != nil && sl.cache == nil {
+			if sl.loaded { // The site must not lease what is here while the seal takes its turn.
+				s.report(sl, false)
+			}
 			s.Seal(r.Key)
 		}
 		s.endTrouble(r.Key)

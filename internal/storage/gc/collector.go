@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -145,10 +146,15 @@ func (g *Collector) Patrol(ctx context.Context) {
 	guard.Go(func() { g.guardKept(ctx) })
 	guard.Go(func() { g.tidyCatalog(ctx) })
 	guard.Go(func() { g.cfg.Store.KeepIndex(ctx) })
+	guard.Go(func() { g.retryPacks(ctx) })
 	for ctx.Err() == nil {
 		g.forgetEndedHolds()
 		pause := sweepPause
-		err := g.onDuty(ctx, func() error { g.repack(ctx); return nil })
+		err := g.onDuty(ctx, func() error {
+			g.repack(ctx, false)
+			g.cfg.Store.KeepBallast()
+			return nil
+		})
 		if g.quota.Load() > 0 || g.keepFree.Load() > 0 {
 			err = g.onDuty(ctx, func() error { return g.sweep(ctx) })
 		}
@@ -168,7 +174,7 @@ func (g *Collector) Patrol(ctx context.Context) {
 // sweep evicts what is over the limits. No pull is waiting for it, so it evicts nothing unless the coordinator has said
 // which copies the site needs.
 func (g *Collector) sweep(ctx context.Context) error {
-	need, err := g.cfg.Store.Excess()
+	need, err := g.squeezeFor(ctx, g.cfg.Store.Excess)
 	if err != nil || !need.Any() {
 		return err
 	}
@@ -176,17 +182,23 @@ func (g *Collector) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	whole := indivisible(g.cfg.Store.Indivisible())
+	whole.protect(files)
 	chosen, err := g.choose(ctx, forEviction(files), need)
 	if err != nil {
 		return err
 	}
-	return g.evict(ctx, chosen, need, nil)
+	return g.evict(ctx, whole.complete(chosen, files), need, nil)
 }
 
 // Warnings says what is wrong with the pins, additions and holds. It does not wait for the disk.
 func (g *Collector) Warnings() (warnings []string) {
 	if trouble := g.kept.Trouble(); trouble != "" {
 		warnings = append(warnings, trouble)
+	}
+	if packs := g.cfg.Store.UnreadPacks(); packs > 0 {
+		warnings = append(warnings, fmt.Sprintf("this machine's disk fails to read %d of its packs of small files, so those files "+
+			"count as missing; the packs are kept and tried again, and the daemon's log names them", packs))
 	}
 	if g.atRisk.Load() {
 		warnings = append(warnings, "saving over a delivered or added file would destroy a kept one, which the node has failed to copy; "+

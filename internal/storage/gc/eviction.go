@@ -50,7 +50,7 @@ func (g *Collector) markLastCopies(ctx context.Context, files []evict.File) erro
 
 func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Room, forced map[source.Key]bool) error {
 	before, _ := g.cfg.Store.Free()
-	var freed int64
+	freed := g.cfg.Store.Unfreed()
 	var gone []evict.File
 	defer func() { g.count(gone) }()
 	if len(files) > 0 {
@@ -66,8 +66,8 @@ func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Ro
 			g.cfg.Log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.LastCopy)
 		}
 	}
-	if g.repack(ctx); need.Disk > 0 {
-		g.awaitFree(ctx, before+min(freed, need.Disk))
+	if g.repack(ctx, false); need.Disk > 0 {
+		g.awaitFree(ctx, before+min(freed-g.cfg.Store.Unfreed(), need.Disk))
 	}
 	return nil
 }

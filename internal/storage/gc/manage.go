@@ -21,6 +21,9 @@ func (g *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 	c := &chore{Collector: g, request: r, counted: map[fate]bool{}}
 	c.report.Spared = map[inventory.Reason]inventory.Count{}
 	defer g.verifying.Delete(c)
+	if r.Action != inventory.List {
+		_ = g.cfg.Store.RetryPacks() // Warnings say what still cannot be read.
+	}
 	err := g.onDuty(ctx, func() error {
 		if err := c.takeSnapshot(caller); err != nil {
 			return err
@@ -30,7 +33,6 @@ func (g *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 				return err
 			}
 		}
-		defer c.repack(ctx)
 		return c.act(ctx)
 	})
 	if err == nil && r.Action == inventory.Pin {
@@ -154,9 +156,9 @@ func (c *chore) act(ctx context.Context) error {
 		c.verifying.Store(c, nil)
 		return nil
 	case action == inventory.Collect:
-		return c.collect(ctx)
+		return c.freeing(ctx, c.collect)
 	case action == inventory.Remove && len(c.request.Names) > 0:
-		return c.removeChosen(ctx)
+		return c.freeing(ctx, c.removeChosen)
 	case action == inventory.Pin && len(c.request.Names) > 0:
 		return c.pin(ctx)
 	case action == inventory.Unpin && len(c.request.Names) > 0:
@@ -166,6 +168,18 @@ func (c *chore) act(ctx context.Context) error {
 	default:
 		return errcode.New(errcode.Invalid, "the daemon does not understand this %q; run the same kettle as the daemon", action)
 	}
+}
+
+// freeing does an action that removes files, and gives back the room that they had in packs. Room that stays taken is not reported as freed.
+func (c *chore) freeing(ctx context.Context, remove func(context.Context) error) error {
+	before := c.cfg.Store.Unfreed()
+	err := remove(ctx)
+	if !c.request.DryRun {
+		c.repack(ctx, false)
+		c.cfg.Store.KeepBallast()
+		c.report.Freed = max(c.report.Freed-max(c.cfg.Store.Unfreed()-before, 0), 0)
+	}
+	return err
 }
 
 // divideSpace looks at the store again if the action may have changed it.

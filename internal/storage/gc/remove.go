@@ -13,7 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/kept"
 )
 
-// This file has `kettle rm` and `kettle gc`. They work on a full disk, since they write nothing.
+// This file has `kettle rm` and `kettle gc`. They work on a full disk, since they write only into the store's ballast.
 
 // removeChosen ends the caller's additions of the chosen releases, or everyone's for an operator. It then removes the files
 // that nothing else needs.
@@ -108,6 +108,9 @@ func (c *chore) endAdditions() error {
 // limits, then the listings of which nothing is left.
 func (c *chore) collect(ctx context.Context) error {
 	need, err := c.cfg.Store.Excess()
+	if err == nil && !c.request.DryRun {
+		need, err = c.squeezeFor(ctx, c.cfg.Store.Excess)
+	}
 	if err != nil {
 		return err
 	}

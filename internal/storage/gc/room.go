@@ -161,7 +161,7 @@ func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, 
 	if err := g.host.CloseAbandoned(ctx); err != nil {
 		return false, err
 	}
-	short, err := g.cfg.Store.Shortage(need)
+	short, err := g.squeezeFor(ctx, func() (evict.Room, error) { return g.cfg.Store.Shortage(need) })
 	if err != nil || !short.Any() {
 		return false, err
 	}
@@ -170,6 +170,8 @@ func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, 
 		return false, err
 	}
 	files = sparing(files, need.Files)
+	whole := indivisible(g.cfg.Store.Indivisible())
+	whole.protect(files)
 	var forced map[source.Key]bool
 	if _, lacking := evict.Choose(forEviction(files), short); lacking.Any() {
 		forced = g.freeFromReaders(ctx, files, short)
@@ -180,15 +182,17 @@ func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, 
 	}
 	// Each eviction looks at every stored file, so this one makes room for the next files too if it can.
 	if more, err := g.cfg.Store.Shortage(storage.Need{Files: slices.Concat(need.Files, next)}); err == nil && len(next) > 0 {
-		if _, lacking := evict.Choose(forEviction(sparing(files, next)), more); !lacking.Any() {
-			files, short = sparing(files, next), more
+		spared := sparing(files, next)
+		whole.protect(spared)
+		if _, lacking := evict.Choose(forEviction(spared), more); !lacking.Any() {
+			files, short = spared, more
 		}
 	}
 	chosen, err := g.choose(ctx, forEviction(files), short)
 	if err != nil && !errors.Is(err, errNoCoordinator) {
 		return false, err
 	}
-	return false, g.evict(ctx, chosen, short, forced)
+	return false, g.evict(ctx, whole.complete(chosen, files), short, forced)
 }
 
 // sparing returns a copy of files in which some count as wanted on this machine.

@@ -241,9 +241,12 @@ func (f osFile) Freeze() error {
 }
 
 // Redate dates a file [Backdate] ago, so that even a write that follows at once changes its date.
-func Redate(f *os.File) error {
-	past := unix.NsecToTimeval(time.Now().Add(-Backdate).UnixNano())
-	if err := unix.Futimes(int(f.Fd()), []unix.Timeval{past, past}); err != nil {
+func Redate(f *os.File) error { return SetDate(f, time.Now().Add(-Backdate)) }
+
+// SetDate dates a file, to the microsecond.
+func SetDate(f *os.File, date time.Time) error {
+	at := unix.NsecToTimeval(date.UnixNano())
+	if err := unix.Futimes(int(f.Fd()), []unix.Timeval{at, at}); err != nil {
 		return &fs.PathError{Op: "futimes", Path: f.Name(), Err: err}
 	}
 	return nil
