@@ -46,8 +46,8 @@ type gate struct {
 }
 
 func openGate(cfg Config) (*gate, error) {
-	stored := ledger.Config{FS: cfg.FS, Data: cfg.Data, Hub: cfg.Hub, Stored: cfg.Store.Has, PackOf: cfg.Store.PackOf, Remembers: cfg.Catalog.Any}
-	stored.Files = cfg.Store.Keys()
+	stored := ledger.Config{FS: cfg.FS, Data: cfg.Data, Hub: cfg.Hub, Stored: cfg.Store.MayHave, PacksOf: cfg.Store.PacksOf}
+	stored.Files, stored.Remembers = cfg.Store.Keys(), cfg.Catalog.Any
 	for _, r := range cfg.Store.Packs() {
 		stored.Files = append(stored.Files, r.Key)
 	}
@@ -63,6 +63,7 @@ func openGate(cfg Config) (*gate, error) {
 	}
 	cfg.Store.OnTwin, cfg.Store.OnNew, cfg.Store.OnGone = g.markTwin, book.MarkNew, book.Unmark
 	cfg.Store.PackHooks.Before, cfg.Store.PackHooks.Gone = g.markPacked, book.UnmarkPacked
+	cfg.Store.PackHooks.Moving, cfg.Store.PackHooks.Found = book.MarkMoving, book.MarkFound
 	return g, nil
 }
 

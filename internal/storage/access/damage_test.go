@@ -117,7 +117,7 @@ func TestAFileThatTurnsPrivateLeavesTheMarkOfItsPack(t *testing.T) {
 	openPacked := func(data string) *access.Ledger {
 		l, err := access.Open(access.Config{
 			Data: data, Files: []source.Key{kept, public}, Stored: func(source.Key) bool { return true }, Remembers: func() bool { return true },
-			PackOf: func(key source.Key) (source.Key, bool) { return pack, key != pack },
+			PacksOf: func(key source.Key) []source.Key { return map[bool][]source.Key{true: {pack}}[key != pack] },
 		})
 		must(t, err)
 		return l

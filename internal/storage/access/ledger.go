@@ -28,9 +28,9 @@ const compactAfter = 1 << 20
 type Ledger struct {
 	Commits Commits
 
-	marks  marks
-	stored func(source.Key) bool
-	packOf func(source.Key) (pack source.Key, packed bool)
+	marks   marks
+	stored  func(source.Key) bool
+	packsOf func(source.Key) []source.Key
 
 	// writing serialises changes. It is taken before mu and, unlike mu, is held across fsync.
 	writing   sync.Mutex
@@ -45,6 +45,8 @@ type Ledger struct {
 	stale    map[source.Key]string
 	unsynced bool
 	lastTiny string // the mark that was last made for a tiny file
+	// unlogged has the files of which the log says too little, and whether each has a durable mark; see markUnlogged.
+	unlogged map[source.Key]bool
 
 	mu sync.RWMutex
 	// The slices in these maps are never changed in place.
@@ -98,7 +100,9 @@ func (l *Ledger) MarkNew(key source.Key) {
 func (l *Ledger) Unmark(key source.Key) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	_ = l.marks.remove(markName(key, l.owners[key])) // The next start tries again.
+	if _, needed := l.unlogged[key]; !needed {
+		_ = l.marks.remove(markName(key, l.owners[key])) // The next start tries again.
+	}
 }
 
 // change applies a change in memory, and then writes whatever has not been written yet.
@@ -116,7 +120,7 @@ func (l *Ledger) flush() error {
 	if l.advance {
 		l.advanceSerial()
 	}
-	return errors.Join(l.renameMarks(), l.writeLog())
+	return errors.Join(l.renameMarks(), l.markUnlogged(l.writeLog()))
 }
 
 func (l *Ledger) advanceSerial() {

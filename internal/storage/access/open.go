@@ -21,11 +21,11 @@ type Config struct {
 	// Data is the data folder, on FS. Nil means the machine's own filesystem.
 	Data string
 	FS   vfs.FS
-	// Files are those that are stored now, and Stored reports whether one is at any later time.
+	// Files are those that are stored now, and Stored reports whether one is at any later time, or may yet turn up.
 	Files  []source.Key
 	Stored func(source.Key) bool
-	// PackOf, if set, returns the pack in which a file is stored.
-	PackOf func(source.Key) (pack source.Key, packed bool)
+	// PacksOf, if set, returns the packs that have a row for a file. That with its data is the first.
+	PacksOf func(source.Key) []source.Key
 	// Remembers reports whether the node has any listings, which a lost refusal could reopen.
 	Remembers func() bool
 	// Hub is the address of the node's hub. The grants of an earlier one have ended.
@@ -38,12 +38,12 @@ func Open(cfg Config) (*Ledger, error) {
 	fsys := cmp.Or[vfs.FS](cfg.FS, vfs.OS{})
 	l := &Ledger{
 		log: record.NewLog(fsys, filepath.Join(cfg.Data, "access"), record.Reserve{}), marks: marks{fsys, filepath.Join(cfg.Data, "marks")},
-		stored: cfg.Stored, packOf: cfg.PackOf,
+		stored: cfg.Stored, packsOf: cfg.PacksOf,
 		owners: map[source.Key][]Owner{}, belongs: map[source.Key][]Owner{}, stale: map[source.Key]string{},
 		standings: map[Subject]standing{}, pinned: map[Owner]bool{}, traces: traces{refused: map[uint64]uint32{}},
 	}
-	if l.packOf == nil {
-		l.packOf = func(source.Key) (_ source.Key, packed bool) { return source.Key{}, false }
+	if l.packsOf == nil {
+		l.packsOf = func(source.Key) []source.Key { return nil }
 	}
 	lines, err := l.log.Read()
 	if err != nil {
@@ -91,11 +91,11 @@ func (l *Ledger) checkSerial(names []string, remembers func() bool) {
 // private to Unknown. The marks are then made to say the same.
 func (l *Ledger) reconcile(files []source.Key, names []string) {
 	marked := map[source.Key][]string{}
-	publicPacks := map[source.Key]bool{} // The value says whether any file is in it.
+	publicPacks := map[source.Key]bool{}
 	for _, name := range names {
 		key, owners, count, ok := parseMark(name)
-		if pack, shared := parsePackedMark(name); shared {
-			publicPacks[pack] = false
+		if pack, shared := parsePackedMark(name); shared && l.stored(pack) {
+			publicPacks[pack] = true
 		} else if ok && l.stored(key) {
 			marked[key] = append(marked[key], name)
 			if l.addOwners(key, owners); len(l.owners[key]) < count {
@@ -109,11 +109,8 @@ func (l *Ledger) reconcile(files []source.Key, names []string) {
 	maps.DeleteFunc(l.owners, gone)
 	maps.DeleteFunc(l.belongs, gone)
 	for _, key := range files {
-		pack, _ := l.packOf(key)
-		if _, public := publicPacks[pack]; public {
-			if publicPacks[pack] = true; len(marked[key])+len(l.owners[key]) == 0 {
-				continue
-			}
+		if packs := l.packsOf(key); len(packs) > 0 && publicPacks[packs[0]] && len(marked[key])+len(l.owners[key]) == 0 {
+			continue
 		}
 		if len(marked[key]) == 0 && len(l.owners[key]) == 0 {
 			l.addOwners(key, []Owner{Unknown})
@@ -126,11 +123,6 @@ func (l *Ledger) reconcile(files []source.Key, names []string) {
 			if name != right && l.marks.remove(name) != nil {
 				l.stale[key] = name
 			}
-		}
-	}
-	for pack, used := range publicPacks {
-		if !used {
-			l.UnmarkPacked(pack)
 		}
 	}
 }

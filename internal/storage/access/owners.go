@@ -117,7 +117,10 @@ func (l *Ledger) markPrivate(key source.Key, owners []Owner) {
 	if _, known := l.stale[key]; l.addOwners(key, owners) && !known {
 		l.stale[key] = markName(key, before)
 	}
-	if pack, packed := l.packOf(key); packed { // That counts only if the pack is ever found without its files.
+	if len(before) > 0 && len(l.owners[key]) > len(before) {
+		l.noteUnlogged(key)
+	}
+	for _, pack := range l.packsOf(key) { // That counts only if the pack is ever found without its files.
 		l.markPrivate(pack, owners)
 	}
 }

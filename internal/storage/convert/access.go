@@ -28,7 +28,7 @@ func convertAccess(f Folder) error {
 	if err != nil {
 		return err
 	}
-	cfg := access.Config{FS: f.FS, Data: f.Data, Stored: f.Store.Has, Remembers: listings.Any}
+	cfg := access.Config{FS: f.FS, Data: f.Data, Stored: f.Store.MayHave, PacksOf: f.Store.PacksOf, Remembers: listings.Any}
 	for _, r := range f.Store.Inventory() {
 		cfg.Files = append(cfg.Files, r.Key)
 	}

@@ -24,7 +24,9 @@ func forgetCredentials(f Folder) error {
 			}
 		}
 	}
-	ledger, err := access.Open(access.Config{FS: f.FS, Data: f.Data, Files: f.Store.Keys(), Stored: f.Store.Has, Remembers: listings.Any})
+	ledger, err := access.Open(access.Config{
+		FS: f.FS, Data: f.Data, Files: f.Store.Keys(), Stored: f.Store.MayHave, PacksOf: f.Store.PacksOf, Remembers: listings.Any,
+	})
 	if err != nil {
 		return err
 	}

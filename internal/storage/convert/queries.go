@@ -47,7 +47,9 @@ func closeSecretQueries(f Folder) error {
 	if !slices.ContainsFunc(all, mayHideSecret) {
 		return nil
 	}
-	ledger, err := access.Open(access.Config{FS: f.FS, Data: f.Data, Files: f.Store.Keys(), Stored: f.Store.Has, Remembers: listings.Any})
+	ledger, err := access.Open(access.Config{
+		FS: f.FS, Data: f.Data, Files: f.Store.Keys(), Stored: f.Store.MayHave, PacksOf: f.Store.PacksOf, Remembers: listings.Any,
+	})
 	if err != nil {
 		return err
 	}
