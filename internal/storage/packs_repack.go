@@ -134,11 +134,12 @@ func (s *Store) planRepack(old *storedPack) (plan repacking, _ error) {
 		if fault != nil {
 			content = s.otherCopy(old, row)
 		}
-		if content != nil {
+		switch {
+		case content != nil:
 			plan.rows, plan.contents = append(plan.rows, row), append(plan.contents, content)
-		} else if unreadable(fault) || slices.ContainsFunc(needing, func(at *slot) bool { return s.Kept(at.key()) }) {
+		case unreadable(fault) || slices.ContainsFunc(needing, func(at *slot) bool { return s.Kept(at.key()) }):
 			return plan, fmt.Errorf("%v is needed, and has no other good copy: %w", old.table[row], fault)
-		} else {
+		default:
 			plan.wrong = append(plan.wrong, needing...)
 		}
 	}
