@@ -15,6 +15,17 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A rank's machine did not take over its share](a-rank-did-not-take-over-its-share.md)
 - [Repair kept the wrong files of a share](a-share-had-two-orders.md)
 - [`verify` called a sound keeper of a share damaged](verify-needed-the-other-shares.md)
+- [A full disk and a restart opened private files](a-full-disk-opened-private-packed-files.md)
+- [A pack passed over the files that were open](a-pack-passed-over-open-files.md)
+- [A read error and a restart deleted a pinned pack](a-read-error-deleted-a-pinned-pack.md)
+- [A restart undid the repair of packed files](a-restart-undid-the-repair-of-packed-files.md)
+- [A small file's spare was dropped](a-small-files-spare-was-dropped.md)
+- [A wrong read that passed lost a packed file](a-wrong-read-lost-a-packed-file.md)
+- [`add` of pulled packs spared no download](add-of-pulled-packs-gave-no-git-keys.md)
+- [An earlier command refused packed files](an-earlier-command-refused-packed-files.md)
+- [A pack that failed one read was never tried again](an-unread-pack-was-never-tried-again.md)
+- [Evicting packed files freed nothing on a full disk](evicting-packed-files-freed-nothing.md)
+- [Repacking copied a wrong read](repacking-copied-a-wrong-read.md)
 
 ## Found after 0.2.0
 
