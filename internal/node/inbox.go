@@ -34,6 +34,11 @@ func (in *inbox) Received(link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Coding:
 		in.queue.Post(func() { in.transfer.HearCoding(link, m) })
+	case *wire.Request:
+		in.queue.Post(func() {
+			in.transfer.HearRequest(link, m)
+			in.core.Receive(link, m)
+		})
 	case *wire.Reception:
 		in.queue.Post(func() { in.transfer.HearReception(link, *m) })
 	default:

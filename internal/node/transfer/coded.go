@@ -35,6 +35,8 @@ type codedLinks struct {
 	// sent are the terms that this node last sent on a link, and heard those that it last got.
 	sent  map[wire.Link]sentTerms
 	heard map[wire.Link]peerTerms
+	// planned is the last request under a plan that came on each link. Such a request may wait for its piece.
+	planned map[wire.Link]uint32
 	// failed is when a base last failed.
 	failed time.Time
 }
@@ -53,12 +55,18 @@ type peerTerms struct {
 	encoder   *coding.Encoder
 	rate      int64
 	reception wire.Reception
+	// owner is the repository whose private files the terms allow as bases. That holds only for the requests after the one in before.
+	owner  access.Owner
+	before uint32
 }
+
+// covers reports whether the terms apply to a request.
+func (t peerTerms) covers(request uint32) bool { return t.before == 0 || int32(request-t.before) > 0 }
 
 func newCodedLinks(library *coding.Library, w *wants, site string, wanRate int64) *codedLinks {
 	return &codedLinks{
 		library: library, wants: w, site: site, wanRate: wanRate,
-		sent: map[wire.Link]sentTerms{}, heard: map[wire.Link]peerTerms{},
+		sent: map[wire.Link]sentTerms{}, heard: map[wire.Link]peerTerms{}, planned: map[wire.Link]uint32{},
 	}
 }
 
@@ -109,7 +117,14 @@ func sameTerms(old, terms *wire.Coding) bool {
 func (c *codedLinks) review() { c.failed = time.Now() }
 
 func (c *codedLinks) hear(link wire.Link, terms *wire.Coding) {
-	c.heard[link] = peerTerms{encoder: c.library.NewEncoder(terms, link.Site() != c.site), rate: terms.Rate, reception: c.heard[link].reception}
+	heard := c.heard[link]
+	if terms.Owner == (access.Owner{}) {
+		heard.before = 0
+	} else if terms.Owner != heard.owner {
+		heard.before = c.planned[link]
+	}
+	heard.encoder, heard.rate, heard.owner = c.library.NewEncoder(terms, link.Site() != c.site), terms.Rate, terms.Owner
+	c.heard[link] = heard
 }
 
 func (c *codedLinks) hearReception(link wire.Link, reception wire.Reception) {
@@ -122,12 +137,14 @@ func (c *codedLinks) hearReception(link wire.Link, reception wire.Reception) {
 func (c *codedLinks) forget(link wire.Link) {
 	delete(c.sent, link)
 	delete(c.heard, link)
+	delete(c.planned, link)
 }
 
-// coder returns how to code a piece for a peer. One that has not said that it can decode gets raw frames.
+// coder returns how to code a piece for a peer. One that has not said that it can decode gets raw frames. So does
+// a request from before the peer offered private bases: the size of a delta would tell its caller of their content.
 func (c *codedLinks) coder(to wire.Link, piece *wire.Piece, file io.ReaderAt) transport.Coder {
 	terms, accepts := c.heard[to]
-	if !accepts {
+	if !accepts || !terms.covers(piece.ID) {
 		return transport.Coder{}
 	}
 	return transport.Coder{

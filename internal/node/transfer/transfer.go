@@ -119,6 +119,13 @@ func (t *Service) SetWANRate(rate int64) { t.coded.wanRate = rate }
 // HearCoding notes which compressed and delta-coded frames a peer accepts. It runs on the loop.
 func (t *Service) HearCoding(link wire.Link, terms *wire.Coding) { t.coded.hear(link, terms) }
 
+// HearRequest must precede the core's handling of a request for a piece. It runs on the loop.
+func (t *Service) HearRequest(link wire.Link, request *wire.Request) {
+	if request.Planned {
+		t.coded.planned[link] = request.ID
+	}
+}
+
 // HearReception notes what a peer says of its port and its decoding. It runs on the loop.
 func (t *Service) HearReception(link wire.Link, reception wire.Reception) {
 	t.coded.hearReception(link, reception)
