@@ -33,6 +33,7 @@ func addSelectionFlags(f *pflag.FlagSet, s *fleet.Selection) {
 	f.StringSliceVar((*[]string)(&s.Hosts), "host", nil,
 		"only the machine of this `NAME` or address, or those that match a pattern such as 'gpu-1*'; repeatable")
 	refuseEmpty(f, "site", "label", "host")
+	f.Lookup("host").Value = hostPatterns{f.Lookup("host").Value.(nonEmptyList)}
 }
 
 func newNodesCommand() *cobra.Command {
@@ -100,7 +101,9 @@ func askFleet(cmd *cobra.Command, request fleet.Request) (fleet.Report, error) {
 		cmd.PrintErrf("Some machines may still act on this command. Waiting %s, until none can.\n", fleet.Afterlife)
 		time.Sleep(fleet.Afterlife)
 	}
-	if err != nil {
+	if errors.Is(err, local.ErrUnreachable) {
+		return report, errcode.New(errcode.Unavailable, "%w; the outcome is unknown, so run the command again", err)
+	} else if err != nil {
 		return report, explainEnd(cmd.Context(), err, 0, "")
 	}
 	addProtocols(report.Machines, own)

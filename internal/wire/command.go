@@ -125,6 +125,10 @@ func (h Hosts) Match(addr Addr, name string) bool {
 		if !strings.ContainsAny(pattern, "*?[") || pattern == addr.String() {
 			return slices.Contains(spellings, pattern)
 		}
+		spellings := spellings
+		if !strings.Contains(pattern, ":") { // Every machine may have the same port.
+			spellings = spellings[:len(spellings)-1]
+		}
 		return slices.ContainsFunc(spellings, func(spelling string) bool {
 			matches, _ := path.Match(pattern, spelling)
 			return matches && spelling != ""
