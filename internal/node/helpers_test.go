@@ -231,9 +231,10 @@ func (n *testNode) tryPull(ctx context.Context, text, token string) (p pulled, e
 				return err
 			}
 			defer file.Close()
-			data, err := io.ReadAll(file)
-			sum := sha256.Sum256(data)
-			p.ids[e.Path], p.sums[e.Path] = r.ID, hex.EncodeToString(sum[:])
+			// The pull waits for this call, and under the race detector io.ReadAll takes ten times as long.
+			sum := sha256.New()
+			_, err = io.Copy(sum, file)
+			p.ids[e.Path], p.sums[e.Path] = r.ID, hex.EncodeToString(sum.Sum(nil))
 			return err
 		})
 }
