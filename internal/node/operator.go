@@ -115,6 +115,7 @@ func (n *Node) ResolveOrder(ctx context.Context, target source.Target, token str
 
 // Order is [jobs.Console.Order].
 func (n *Node) Order(ctx context.Context, order wire.Order, heard func(home string, t wire.JobStatus)) error {
+	order.Hub = n.hubName()
 	return n.console.Order(ctx, order, heard)
 }
 
@@ -125,6 +126,9 @@ func (n *Node) Survey() (home string, sites map[string]*wire.Summary, err error)
 
 // jobHost is the job worker's view of the node.
 type jobHost struct{ *Node }
+
+// HubName implements jobs.Host.
+func (n jobHost) HubName() string { return n.hubName() }
 
 // Reserve implements jobs.Host.
 func (n jobHost) Reserve(files []source.Entry) (release func()) {

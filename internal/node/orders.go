@@ -98,7 +98,7 @@ func (n ordersHost) Get(ctx context.Context, task orders.Task, waiting func(reas
 				from.Holds(f.Key, f.Held)
 				show(f)
 			}
-			target := order.Named()
+			target := jobs.RememberedAs(order, listing, n.hubName())
 			if !target.ID.IsZero() { // Fetch finds its way to the hub.
 				return n.Fetch(ctx, target, listing, files, token, progress, sealed)
 			}

@@ -54,6 +54,8 @@ type Order struct {
 	Hosts Hosts `cbor:"110,keyasint,omitempty" json:"hosts,omitempty"`
 	// By is the user and the machine that gave the order.
 	By string `cbor:"112,keyasint,omitzero" json:"-"`
+	// Hub, if set, is the hub name of the machine that looked the revision up. At another hub the revision may mean another commit.
+	Hub string `cbor:"113,keyasint,omitzero" json:"-"`
 	// Sent is when the issuer's daemon sent this renewal, on a clock of its own.
 	Sent time.Duration `cbor:"111,keyasint,omitzero" json:"-"`
 }
@@ -162,7 +164,7 @@ func (o Order) Valid() bool {
 	target, err := source.ParseTarget(o.Target.String())
 	pinned, _ := source.ParseTarget(o.Pinned().String())
 	return o.ID != 0 && err == nil && target == o.Target && target.URL == "" && short(target.String()) &&
-		pinned == o.Pinned() && short(o.Commit) && short(o.By) && (target.Repo == "") == (o.Commit == "") &&
+		pinned == o.Pinned() && short(o.Commit) && short(o.By) && short(o.Hub) && (target.Repo == "") == (o.Commit == "") &&
 		upTo(maxPatterns, o.Include, short) && upTo(maxPatterns, o.Exclude, short) &&
 		upTo(maxSites, o.Sites, short) && o.Selector.Check() == nil && o.Hosts.Check() == nil
 }

@@ -50,4 +50,6 @@ func (s MemberStatus) valid() bool {
 type Member struct {
 	MachineInfo
 	Status MemberStatus
+	// Hub is its hub name, if the coordinator knows that.
+	Hub string
 }

@@ -136,6 +136,8 @@ type Snapshot struct {
 	// Taken and Private are as in its listing.
 	Taken   time.Time `cbor:"3,keyasint,omitzero" json:"taken,omitzero"`
 	Private bool      `cbor:"4,keyasint,omitzero" json:"private,omitempty"`
+	// Hub is as in an [Order]. The coordinator adds it for the table.
+	Hub string `cbor:"-" json:"hub,omitempty"`
 }
 
 // SnapshotOf returns the version that a target's listing is of.
@@ -152,7 +154,7 @@ func SnapshotOf(target source.Target, l source.Listing) Snapshot {
 
 // Order returns the order to get some files of the version. It has no ID, and selects every machine.
 func (v Snapshot) Order(include, exclude []string) Order {
-	o := Order{Target: v.Target, Commit: v.Commit, Taken: v.Taken, Private: v.Private, Include: include, Exclude: exclude}
+	o := Order{Target: v.Target, Commit: v.Commit, Taken: v.Taken, Private: v.Private, Hub: v.Hub, Include: include, Exclude: exclude}
 	if v.Target.Origin().HasPrefixes() {
 		sum, _ := manifest.ParseHash(v.Commit) // No listing has the zero sum.
 		o.Objects, o.Target, o.Commit = v.Target.URL, source.Target{ID: sum}, ""

@@ -26,6 +26,14 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A pack that failed one read was never tried again](an-unread-pack-was-never-tried-again.md)
 - [Evicting packed files freed nothing on a full disk](evicting-packed-files-freed-nothing.md)
 - [Repacking copied a wrong read](repacking-copied-a-wrong-read.md)
+- [A deposed coordinator rewrote an order's versions](a-deposed-coordinator-rewrote-an-orders-versions.md)
+- [A host pattern selected the opposite machines](a-host-pattern-selected-the-opposite.md)
+- [A public piece was coded against a private base](a-public-piece-was-coded-against-a-private-base.md)
+- [A test that read files whole missed its deadline](a-test-that-read-files-whole.md)
+- [A pod got another tag after a reboot](a-volume-changed-its-tag-at-a-reboot.md)
+- [An offline job read an older `main`, and an online one moved `main` back](an-offline-job-read-an-old-main.md)
+- [A failed pull left an earlier marker beside two revisions](an-old-marker-stayed-beside-a-mix.md)
+- [An order followed another machine's hub](an-order-followed-another-hub.md)
 
 ## Found after 0.2.0
 

@@ -35,7 +35,7 @@ func (c *Coordinator) Members() (members []wire.Member) {
 	for m := range c.roster.Entries() {
 		info := c.roster.Describe(m.Addr).Info(m.Addr)
 		info.Silent = !m.Present()
-		members = append(members, wire.Member{MachineInfo: info, Status: c.statuses.byMember[m.Addr]})
+		members = append(members, wire.Member{MachineInfo: info, Status: c.statuses.byMember[m.Addr], Hub: c.lookups.HubOf(m.Addr)})
 	}
 	return members
 }

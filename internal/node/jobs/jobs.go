@@ -97,7 +97,7 @@ func (c *Worker) fetch(ctx context.Context, order wire.Order, token string, job 
 	defer release()
 	c.locked(func(now time.Time) { job.Want(now, want) })
 	for {
-		err = c.host.Fetch(ctx, order.Named(), listing, want, token,
+		err = c.host.Fetch(ctx, RememberedAs(order, listing, c.host.HubName()), listing, want, token,
 			func(f status.File) {
 				from.Holds(f.Key, f.Held)
 				c.locked(func(now time.Time) { job.Update(now, f) })
@@ -129,6 +129,15 @@ func (c *Worker) awaitLoss(ctx context.Context, files []source.Entry) bool {
 			return true
 		}
 	}
+}
+
+// RememberedAs returns the target under which a machine with some hub name remembers an order's listing. That is the branch only if
+// the machine's own hub has said what the branch means.
+func RememberedAs(order wire.Order, listing source.Listing, hub string) source.Target {
+	if order.Hub != "" && order.Hub != hub && listing.Origin() == source.HubOrigin && listing.Published == nil && order.Commit != "" {
+		return order.Pinned()
+	}
+	return order.Named()
 }
 
 // Resolver is [Host.Resolve].

@@ -19,6 +19,8 @@ import (
 
 // Host is what a Worker needs of its node.
 type Host interface {
+	// HubName returns the name under which the node shares the hub's listings.
+	HubName() string
 	// Resolve pins a target to a listing, and tells waiting what holds it up.
 	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
 	) (listing source.Listing, remembered bool, err error)

@@ -83,6 +83,8 @@ func (n *node) Fetch(ctx context.Context, _ source.Target, l source.Listing, wan
 	return err
 }
 
+func (*node) HubName() string { return "hub" }
+
 func (n *node) Reserve(files []source.Entry) func() {
 	n.reserved.Add(int64(len(files)))
 	return func() { n.reserved.Add(-int64(len(files))) }

@@ -56,17 +56,6 @@ func (s *Service) states() map[uint64]wire.OrderState {
 	return states
 }
 
-// selected returns the present members that an order is known to select. Only a coordinator knows them.
-func (s *Service) selected(ctx context.Context, o registry.Order) (selected []wire.Addr) {
-	members, _ := s.host.Members(ctx) // Without them there is nobody to choose.
-	for _, m := range members {
-		if !m.Silent && m.Labelled && o.Selects(s.cfg.Site, m.MachineInfo) {
-			selected = append(selected, m.Addr)
-		}
-	}
-	return selected
-}
-
 // holders answers [wire.OrderCall.Holders].
 func (s *Service) holders(ctx context.Context, order uint64) (holders []wire.Addr, _ error) {
 	lasting, err := s.host.Lasting(ctx)

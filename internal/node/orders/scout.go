@@ -96,48 +96,77 @@ func (s *scouts) run(ctx context.Context) {
 // watch has the origin asked about an order at its interval, until ctx ends. A scout stays one until it has trouble.
 func (s *scouts) watch(ctx context.Context, o registry.Order) {
 	defer s.setTrouble(o.Key(), "")
-	var scout wire.Addr // The first reports say who can be one.
+	var scout wire.Member // The first reports say who can be one.
 	backoff := firstRetry
 	for wait := reportPause; loop.Sleep(ctx, wait) == nil; {
 		if published, err := s.isPublished(ctx, o, func(string) {}); published || err != nil || !o.Single().ID.IsZero() {
 			return
 		}
-		if !scout.IsValid() {
-			if scout, wait = s.choose(ctx, o, backoff > firstRetry), min(firstRetry, o.Interval); !scout.IsValid() {
-				continue
-			}
+		if scout, wait = s.choose(ctx, o, scout.Addr, backoff > firstRetry), min(firstRetry, o.Interval); !scout.Addr.IsValid() {
+			continue
 		}
 		switch reply := s.send(ctx, scout, o); {
 		case reply.Trouble == "":
 			wait, backoff = o.Interval, firstRetry
 		case reply.Answered: // Another machine may have a better token.
-			scout, wait, backoff = wire.Addr{}, o.Interval, firstRetry
+			scout, wait, backoff = wire.Member{}, o.Interval, firstRetry
 		default:
-			scout, wait, backoff = wire.Addr{}, min(backoff, o.Interval), min(2*backoff, lookTime)
+			scout, wait, backoff = wire.Member{}, min(backoff, o.Interval), min(2*backoff, lookTime)
 		}
 	}
 }
 
-// choose returns a selected machine that answers, if there is one. After a failure it may return this one instead, since a
-// firewall may keep it from calling any other.
-func (s *scouts) choose(ctx context.Context, o registry.Order, failed bool) wire.Addr {
-	candidates := s.selected(ctx, o)
+// choose returns a selected machine that answers, if there is one, and keeps to the last if it can. After a failure it may return
+// this one instead, since a firewall may keep it from calling any other.
+func (s *scouts) choose(ctx context.Context, o registry.Order, last wire.Addr, failed bool) wire.Member {
+	members, _ := s.host.Members(ctx) // Without them there is nobody to choose.
+	selects := func(m wire.Member) bool { return m.Labelled && o.Selects(s.cfg.Site, m.MachineInfo) }
+	if o.Single().URL == "" {
+		members = withUsualHub(members, selects)
+	}
+	candidates := slices.DeleteFunc(slices.Clone(members), func(m wire.Member) bool { return m.Silent || !selects(m) })
+	at := func(addr wire.Addr) func(wire.Member) bool { return func(m wire.Member) bool { return m.Addr == addr } }
 	const ownTurns = 4
-	switch {
+	switch own := slices.IndexFunc(members, at(s.cfg.Self.Addr)); {
 	case len(candidates) == 0:
-		return wire.Addr{}
-	case failed && rand.N(ownTurns) == 0:
-		return s.cfg.Self.Addr
+		return wire.Member{}
+	case slices.ContainsFunc(members, at(last)):
+		return members[slices.IndexFunc(members, at(last))]
+	case failed && own >= 0 && rand.N(ownTurns) == 0:
+		return members[own]
 	}
 	return candidates[rand.N(len(candidates))]
 }
 
+// withUsualHub leaves out the members whose hub name is not that of most, so that no such machine decides what the others keep.
+// It leaves out none if an order selects only such machines.
+func withUsualHub(members []wire.Member, selects func(wire.Member) bool) []wire.Member {
+	counts := map[string]int{}
+	for _, m := range members {
+		if m.Hub != "" {
+			counts[m.Hub]++
+		}
+	}
+	if len(counts) < 2 {
+		return members
+	}
+	usual := slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
+	others := slices.DeleteFunc(slices.Clone(members), func(m wire.Member) bool { return m.Hub != usual && !m.Silent })
+	if !slices.ContainsFunc(others, selects) {
+		return members
+	}
+	return others
+}
+
 // send has a scout make one look, and records what it sees meanwhile. It returns the last reply.
-func (s *scouts) send(ctx context.Context, scout wire.Addr, o registry.Order) wire.OrderReply {
+func (s *scouts) send(ctx context.Context, scout wire.Member, o registry.Order) wire.OrderReply {
 	for {
-		reply, _, err := s.fleet.CallOrders(ctx, scout, wire.OrderCall{Look: o.Key()})
+		reply, _, err := s.fleet.CallOrders(ctx, scout.Addr, wire.OrderCall{Look: o.Key()})
 		if ctx.Err() != nil {
 			return reply
+		}
+		for i := range reply.Sightings {
+			reply.Sightings[i].Hub = scout.Hub
 		}
 		if err == nil {
 			err = s.record(ctx, o, reply.Sightings)
@@ -146,7 +175,7 @@ func (s *scouts) send(ctx context.Context, scout wire.Addr, o registry.Order) wi
 			reply = wire.OrderReply{Trouble: err.Error()}
 		}
 		if reply.Trouble != "" {
-			s.setTrouble(o.Key(), jobs.Clip(fmt.Sprintf("on %s: %s", scout, reply.Trouble)))
+			s.setTrouble(o.Key(), jobs.Clip(fmt.Sprintf("on %s: %s", scout.Addr, reply.Trouble)))
 		} else if !reply.Pending {
 			s.setTrouble(o.Key(), "")
 		}
