@@ -425,8 +425,11 @@ type Introduce struct {
 	Outside  []Addr `cbor:"6,keyasint,omitempty"`
 }
 
+// NoOrigin ends a Notice's Waiting if nobody who wants the file can ask an origin for it.
+const NoOrigin = "there is no origin to ask"
+
 // NoSourceLeft ends a Notice's Waiting if not even a silent member may have the missing pieces.
-const NoSourceLeft = "no node has them, and there is no origin to ask"
+const NoSourceLeft = "no node has them, and " + NoOrigin
 
 // Notice says why a file is not moving. An empty one withdraws the last.
 type Notice struct {

@@ -3,8 +3,11 @@
 package objectstore
 
 import (
+	"net/http"
 	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,6 +82,16 @@ func TestAPullOutlastsItsSignature(t *testing.T) {
 	s.costs(want.size())
 }
 
+// slowToLookUp delays the store's next answer. A fetcher hangs up on a response that is silent for 1.5 s, or for three times as long as
+// the lookup took, and what was in flight is then sent again. On a busy machine that would pass for the cost of an expiry.
+func slowToLookUp(s *store) {
+	var first sync.Once
+	s.inject(func(http.ResponseWriter, *http.Request) bool {
+		first.Do(func() { time.Sleep(4 * time.Second) })
+		return false
+	})
+}
+
 func TestANewSignatureGoesOnFromAnExpiredOne(t *testing.T) {
 	s := startStore(cluster.New(t, 0))
 	want := files{"model.bin": s.put("model.bin", 96*mib, plain)}
@@ -86,8 +99,48 @@ func TestANewSignatureGoesOnFromAnExpiredOne(t *testing.T) {
 	alone, awaitExpiry := startExpiring(s, n)
 	awaitExpiry()
 	s.says(alone.ends(denied, nil), "pull again with a new URL")
+	slowToLookUp(s)
 	s.pull(n.User, n, s.presign("root", "model.bin", time.Hour)).ends(0, want)
 	if extra := s.sent.Load() - int64(want.size()); extra > mib {
 		t.Errorf("%d bytes were fetched twice", extra)
 	}
+}
+
+// The store sends nothing for longer than a pull with an expired URL waits for a source. The other caller's URL is still one.
+func TestAnExpiredPullWaitsOutAStallOfAnotherCallersDownload(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	want := files{"model.bin": s.put("model.bin", 32*mib, plain)}
+	nodes := s.Serve(2)
+	expiring, lasting := s.presign("root", "model.bin", time.Hour), s.presign("root", "model.bin", 2*time.Hour)
+	var expired, refused atomic.Bool
+	resume, asked := make(chan struct{}), sync.Map{}
+	s.inject(func(w http.ResponseWriter, r *http.Request) bool {
+		if !isRead(r) || r.Header.Get("Range") == "bytes=0-0" {
+			return false
+		}
+		signature := signatureOf(r.URL.String())
+		if asked.Store(signature, true); signature == signatureOf(expiring) && expired.Load() {
+			refused.Store(true)
+			return refuse(w, http.StatusForbidden, "AccessDenied")
+		}
+		select {
+		case <-resume:
+			return false
+		case <-r.Context().Done():
+			return true
+		}
+	})
+	hasAsked := func(url string) func() bool {
+		return func() bool { _, has := asked.Load(signatureOf(url)); return has }
+	}
+	first := s.pull(nodes[1].User, nodes[1], expiring)
+	s.Await("the first download has begun", hasAsked(expiring))
+	second := s.pull(nodes[0].User, nodes[0], lasting)
+	s.Await("the second download has begun", hasAsked(lasting))
+	expired.Store(true)
+	s.Await("the first URL has been refused", refused.Load)
+	time.Sleep(9 * time.Second) // the stall
+	close(resume)
+	first.ends(0, want)
+	second.ends(0, want)
 }

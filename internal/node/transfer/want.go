@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -10,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -114,7 +116,7 @@ func (t *Service) Poll(wants []*Want) ([]status.File, error) {
 			files[i] = t.files.progress(x.Location.Key)
 			files[i].Received = files[i].Received.Since(x.before)
 			files[i].Waiting = x.explain(files[i].Waiting)
-			hopeless = cmp.Or(hopeless, x.giveUp(files[i].Waiting != "" && x.route.fetching == 0))
+			hopeless = cmp.Or(hopeless, x.giveUp(strings.HasSuffix(files[i].Waiting, wire.NoOrigin) && x.route.fetching == 0))
 		}
 	})
 	if err != nil {

@@ -12,8 +12,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// expiredPatience is how long a pull whose presigned URL has expired waits for the site to make progress. That is
-// enough to try other callers' URLs, even across a change of coordinator.
+// expiredPatience is how long a pull whose presigned URL has expired waits once no caller in the site has one that works. That is
+// enough for other callers to report theirs to a new coordinator.
 const expiredPatience = 5 * time.Second
 
 // wants are the files that local callers are waiting for.
@@ -123,11 +123,11 @@ func (w *wants) expire(x *Want, why *errcode.Error) {
 	w.retell(x.Location.Key)
 }
 
-// giveUp returns an error once a want has an expired URL and the site has been unable to go on for expiredPatience.
-// Waiting longer would be for a new URL, which only a new pull can bring.
-func (x *Want) giveUp(waiting bool) error {
+// giveUp returns an error once a want has an expired URL and the site has had no source for expiredPatience.
+// Waiting longer would be for a new URL, which only a new pull can bring. Any other wait, such as for a slow origin, may end by itself.
+func (x *Want) giveUp(sourceless bool) error {
 	switch {
-	case x.expired == nil || !waiting:
+	case x.expired == nil || !sourceless:
 		x.stuckSince = time.Time{}
 	case x.stuckSince.IsZero():
 		x.stuckSince = time.Now()
