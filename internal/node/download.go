@@ -15,6 +15,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
@@ -25,11 +26,11 @@ const roomStep = 1 << 20
 // briefDownload is how long a download may take for its start to be recent enough for all who ask during it.
 const briefDownload = time.Second
 
-// Download implements listings.Host. It stores a file whose key cannot be known until all of it has been read. Size is what its server has stated, or
-// zero. Asked is the last time at which the URL is known to have led to the file.
-func (h listingsHost) Download(ctx context.Context, target source.Target, token string, size int64,
+// Download implements listings.Host. It stores a file whose key cannot be known until all of it has been read. Listed is the error of its
+// lookup. Asked is the last time at which the URL is known to have led to the file.
+func (h listingsHost) Download(ctx context.Context, target source.Target, token string, listed httpfile.UnversionedError,
 ) (record storage.Record, asked time.Time, err error) {
-	record, asked, err = h.receive(ctx, target, token, size)
+	record, asked, err = h.receive(ctx, target, token, listed)
 	if why := errcode.From(err); why != nil && (why.Kind == errcode.NoSpace || why.Kind == errcode.Disk) {
 		why.Local = true // It is no answer for the other machines that wait for this lookup.
 		return record, asked, why
@@ -37,8 +38,9 @@ func (h listingsHost) Download(ctx context.Context, target source.Target, token 
 	return record, asked, err
 }
 
-func (h listingsHost) receive(ctx context.Context, target source.Target, token string, size int64) (storage.Record, time.Time, error) {
-	store, collector := h.store, h.collector
+func (h listingsHost) receive(ctx context.Context, target source.Target, token string, listed httpfile.UnversionedError,
+) (storage.Record, time.Time, error) {
+	store, collector, size := h.store, h.collector, listed.Size
 	need := storage.Footprint(size)
 	if slices.ContainsFunc(store.SealedFiles(size), func(r storage.Record) bool { return r.Key.Size == size }) {
 		need.Quota = 0 // Only its content can show whether it adds to the store.
@@ -56,7 +58,7 @@ func (h listingsHost) receive(ctx context.Context, target source.Target, token s
 		return err
 	}
 	asked := time.Now()
-	body, err := h.origin.Files.Download(ctx, target, token, size)
+	body, err := h.origin.Files.Download(ctx, target, token, listed)
 	if err != nil {
 		return storage.Record{}, asked, err
 	}

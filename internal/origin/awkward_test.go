@@ -112,6 +112,7 @@ func TestANewFileThatIsFinishedOnItsWayIsRefused(t *testing.T) {
 }
 
 func TestANameSaysWhatAFileMayLookLike(t *testing.T) {
+	t.Parallel()
 	const message = `{"error": "sign in"}`
 	for _, c := range []struct {
 		name, body string

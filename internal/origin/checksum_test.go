@@ -29,11 +29,12 @@ func digitsServer(t *testing.T, tellsParts bool, headers ...string) string {
 			w.WriteHeader(http.StatusNotImplemented)
 			return
 		}
-		answer(200, "", append([]string{"ETag", `"v1"`, "Content-Length", size, "X-Amz-Mp-Parts-Count", "3"}, headers...)...)(w, r)
+		answer(200, "", append([]string{"ETag", `"v1"`, "Content-Length", size, "X-Amz-Mp-Parts-Count", "3", "Last-Modified", longAgo}, headers...)...)(w, r)
 	})
 }
 
 func TestAFileIsHeldToWhateverChecksumItsServerGives(t *testing.T) {
+	t.Parallel()
 	const tag, kind, crc = "ETag", "X-Amz-Checksum-Type", "X-Amz-Checksum-Crc32"
 	quoted := func(text string) string { return `"` + text + `"` }
 	for name, c := range map[string]struct {

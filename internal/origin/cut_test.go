@@ -11,6 +11,7 @@ import (
 )
 
 func TestABodyThatEndsByClosingNeedsOtherEvidence(t *testing.T) {
+	t.Parallel()
 	const whole, cut = "123456789", "1234"
 	const checksum = "Content-MD5: " + digitsMD5InB64 + "\r\n"
 	for name, c := range map[string]struct {

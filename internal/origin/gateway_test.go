@@ -78,6 +78,7 @@ func TestAStoresETagNeedsNoQuotes(t *testing.T) {
 }
 
 func TestAnOddObjectRefusesOnlyThePullsThatChooseIt(t *testing.T) {
+	t.Parallel()
 	const archived = "<Error><Code>InvalidObjectState</Code></Error>"
 	for rule, odd := range map[string]http.HandlerFunc{
 		source.Unsized:     answer(200, "", "ETag", `W/"v1"`),

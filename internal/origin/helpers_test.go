@@ -98,3 +98,6 @@ func wantKind(t *testing.T, err error, kind errcode.Kind) {
 		t.Fatalf("the error shows a secret: %v", err)
 	}
 }
+
+// longAgo is the date of a file that needs no second look.
+const longAgo = "Sun, 09 Sep 2001 01:46:40 GMT"

@@ -240,6 +240,7 @@ func TestHubFaultsAreClassifiedAndPass(t *testing.T) {
 }
 
 func TestBareFiles(t *testing.T) {
+	t.Parallel()
 	h, c := startHub(t)
 	for name, size := range map[string]int64{"strong.bin": 9_000, "unranged.bin": 9_000, "empty.bin": 0} {
 		l := lookup(t, c, source.Target{URL: h.BareURL(site, name)})
@@ -259,6 +260,7 @@ func TestBareFiles(t *testing.T) {
 }
 
 func TestUnversionedFileIsDownloadedWhole(t *testing.T) {
+	t.Parallel()
 	h, c := startHub(t)
 	for _, name := range []string{"weak.bin", "untagged.bin"} {
 		url := h.BareURL(site, name)
@@ -267,7 +269,7 @@ func TestUnversionedFileIsDownloadedWhole(t *testing.T) {
 			t.Fatalf("got %+v, %v", l, err)
 		}
 		download := func() (int64, error) {
-			body, err := c.Files.Download(t.Context(), source.Target{URL: url}, "", 0)
+			body, err := c.Files.Download(t.Context(), source.Target{URL: url}, "", httpfile.UnversionedError{})
 			if err != nil {
 				return 0, err
 			}
@@ -287,6 +289,7 @@ func TestUnversionedFileIsDownloadedWhole(t *testing.T) {
 }
 
 func TestURLOnTheHubIsPrivateIfItNeedsTheToken(t *testing.T) {
+	t.Parallel()
 	h, c := startHub(t)
 	for name, private := range map[string]bool{repo.Repo: false, "org/private": true} {
 		l := lookup(t, c, source.Target{URL: h.URL(site) + "/" + name + "/resolve/main/model.safetensors"})

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -38,7 +37,7 @@ func TestAURLThatNeedsASecretInItsQueryIsPrivate(t *testing.T) {
 				return
 			}
 			w.Header().Set("ETag", `"v1"`)
-			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+			serveDated(w, r, time.Unix(1e9, 0))
 		})
 		if lookup(t, newClient(t, "http://hub.invalid"), source.Target{URL: server + "/a.bin?" + c.query}).Private != c.private {
 			t.Errorf("with %s, and status %d without it, private should be %t", c.query, c.without, c.private)
@@ -47,6 +46,7 @@ func TestAURLThatNeedsASecretInItsQueryIsPrivate(t *testing.T) {
 }
 
 func TestEveryWayToRefuseAMissingSecretMakesItsFilePrivate(t *testing.T) {
+	t.Parallel()
 	status := func(of func(*http.Request) bool, so, otherwise int) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
 			w.WriteHeader(map[bool]int{true: so, false: otherwise}[of(r)])
@@ -74,7 +74,7 @@ func TestEveryWayToRefuseAMissingSecretMakesItsFilePrivate(t *testing.T) {
 				c.without(w, r)
 			default:
 				w.Header().Set("ETag", `"v1"`)
-				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+				serveDated(w, r, time.Unix(1e9, 0))
 			}
 		})
 		if l := lookup(t, newClient(t, "http://hub.invalid"), source.Target{URL: server + "/a.bin?" + query}); l.Private != c.private || l.Unsure {
@@ -91,7 +91,7 @@ func TestAServerThatIsBusyWithoutItsParametersIsWaitedForOnce(t *testing.T) {
 	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.RawQuery == "a=1&b=2" {
 			w.Header().Set("ETag", `"v1"`)
-			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+			serveDated(w, r, time.Unix(1e9, 0))
 			return
 		}
 		if r.URL.RawQuery != "" && asked.Add(1) > 2 {

@@ -26,6 +26,7 @@ func TestASecretWithAPlainNameBehindA404MakesItsFilePrivate(t *testing.T) {
 }
 
 func TestAURLWithAQueryIsPublicOnlyIfTheSameFileComesWithout(t *testing.T) {
+	t.Parallel()
 	type file struct {
 		etag     string
 		modified time.Time

@@ -22,7 +22,7 @@ func fetchURL(t *testing.T, c *Client, url string) ([]byte, error) {
 	target := source.Target{URL: url}
 	l, err := c.Lookup(t.Context(), target, "", nil)
 	if unversioned, ok := errors.AsType[httpfile.UnversionedError](err); ok {
-		body, err := c.Files.Download(t.Context(), target, "", unversioned.Size)
+		body, err := c.Files.Download(t.Context(), target, "", unversioned)
 		if err != nil {
 			return nil, err
 		}
@@ -59,7 +59,7 @@ func TestAStaticPageIsNotTakenForTheFile(t *testing.T) {
 func TestADownloadReportsItsProgress(t *testing.T) {
 	var reports atomic.Int32
 	ctx := httpclient.WithProgress(t.Context(), func() { reports.Add(1) })
-	body, err := newClient(t, "").Files.Download(ctx, source.Target{URL: serve(t, answer(200, "data"))}, "", 0)
+	body, err := newClient(t, "").Files.Download(ctx, source.Target{URL: serve(t, answer(200, "data"))}, "", httpfile.UnversionedError{})
 	must(t, err)
 	defer body.Close()
 	if _, err := io.ReadAll(body); err != nil || reports.Load() == 0 {
@@ -132,6 +132,7 @@ func TestServersWithAnETagEachGiveTheirFileWhole(t *testing.T) {
 }
 
 func TestARedirectThatKeepsMovingIsDownloadedWhole(t *testing.T) {
+	t.Parallel()
 	for _, lasting := range []int32{1, 3} { // requests, of which a lookup makes three
 		var requests atomic.Int32
 		c := newClient(t, "")
@@ -149,6 +150,7 @@ func TestARedirectThatKeepsMovingIsDownloadedWhole(t *testing.T) {
 }
 
 func TestAFileThatIsOverwrittenOnItsWayIsRefused(t *testing.T) {
+	t.Parallel()
 	for name, want := range map[string]errcode.Kind{
 		"ETag": errcode.Changed, "weak ETag": errcode.Unavailable, "Last-Modified": errcode.Unavailable,
 	} {
@@ -180,6 +182,7 @@ func TestAFileThatIsOverwrittenOnItsWayIsRefused(t *testing.T) {
 }
 
 func TestAnswersToAWholePull(t *testing.T) {
+	t.Parallel()
 	const size, tag = "Content-Length", "ETag"
 	all := string(content)
 	byMethod := func(head, get http.HandlerFunc) http.HandlerFunc {
@@ -243,6 +246,7 @@ func TestAURLWithADigestThatHasGrownHasChanged(t *testing.T) {
 }
 
 func TestAPageIsKnownByItsFirstBytes(t *testing.T) {
+	t.Parallel()
 	for _, page := range []string{"<!DOCTYPE html><p>Sign in", "\ufeff\n<?xml version=\"1.0\"?>\n<html lang=en>", "<!-- a -->\n<html>"} {
 		for _, tag := range []string{`"v1"`, ""} {
 			server := serve(t, func(w http.ResponseWriter, r *http.Request) {

@@ -322,6 +322,7 @@ func TestAFolderThatAMirrorDeniesIsEmptyOnlyIfTheCommitSaysSo(t *testing.T) {
 }
 
 func TestAChecksumTellsVersionsOfAPlaceholderApart(t *testing.T) {
+	t.Parallel()
 	for header, rest := range map[string]string{"X-Amz-Checksum-Crc32": "AAAAA==", "X-Amz-Checksum-Sha256": strings.Repeat("A", 42) + "="} {
 		version := func(checksum string) string {
 			server := serve(t, answer(200, "", "ETag", placeholder, "Content-Length", "9", header, checksum, "X-Amz-Checksum-Type", "FULL_OBJECT"))
@@ -376,10 +377,7 @@ func TestServersWithADateEachGiveTheirFileWhole(t *testing.T) {
 			serveDated(w, r, time.Unix(1e9+map[bool]int64{true: 60}[r.Header.Get("Range") == ""], 0))
 		}
 	}) + "/m.bin"
-	c := newClient(t, "")
-	_, err := fetchURL(t, c, url)
-	wantKind(t, err, errcode.Changed)
-	if got, err := fetchURL(t, c, url); err != nil || !bytes.Equal(got, content) { // The pull starts over.
+	if got, err := fetchURL(t, newClient(t, ""), url); err != nil || !bytes.Equal(got, content) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }

@@ -25,6 +25,7 @@ func OwnerOf(name string) Owner {
 //
 // A repository is its name and the hub's identifier. With no identifier, nothing shows that two commits are of one
 // repository but that the hub still has both. So each commit is then an owner, and another once it has turned public.
+// A URL is another owner for callers with no credential, whom its server may answer a HEAD and refuse the file.
 func (l Listing) Owner() Owner {
 	repo, commit := l.Repo, l.Commit
 	if l.Nested() {
@@ -39,8 +40,10 @@ func (l Listing) Owner() Owner {
 		return OwnerOf(fmt.Sprintf("%s@%s %t", strings.ToLower(repo), commit, l.Private && !l.Unsure))
 	case l.Realm != "":
 		return OwnerOf("store " + l.Realm)
-	default:
+	case l.Private && !l.Unsure:
 		return OwnerOf(l.URL)
+	default:
+		return OwnerOf("open " + l.URL)
 	}
 }
 

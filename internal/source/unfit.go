@@ -61,12 +61,13 @@ const (
 	Unversioned = "the store gives no strong ETag, and a change could not be noticed, so upload the object through the S3 API"
 	DatedNow    = "the store dates the object anew every second under one ETag, and has no checksum, so a change could not be noticed; pull again if the object was being written, or else upload it with a checksum"
 	TooLarge    = "the object is over 4 TiB, so split it"
+	NoTensors   = "the object is empty, and so is no safetensors file; upload it again"
 	WebPage     = "the answer is a web page with no checksum, and may be a proxy's, so check AWS_ENDPOINT_URL and any proxy"
 )
 
 // OfContent reports whether the object is at fault, and not its name.
 func (u Unfit) OfContent() bool {
-	return slices.Contains([]string{Archived, Unsized, Unversioned, DatedNow, TooLarge, WebPage}, u.Rule)
+	return slices.Contains([]string{Archived, Unsized, Unversioned, DatedNow, TooLarge, NoTensors, WebPage}, u.Rule)
 }
 
 // Refuse returns an error if a filter chooses something unfit. Leaving that out would pass a part off as the whole.

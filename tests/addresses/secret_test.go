@@ -102,3 +102,42 @@ func TestAFileCostsOneCopyUnderTwoQueriesThatMayBeSecrets(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestAHEADOpensNoPresignedFile(t *testing.T) {
+	content := strings.Repeat("weights", 300_000)
+	var open atomic.Bool
+	var downloads atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && r.FormValue("X-Amz-Signature") == "" && !open.Load() {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		if first, last, _ := strings.Cut(strings.TrimPrefix(r.Header.Get("Range"), "bytes="), "-"); r.Method == http.MethodGet && first != last {
+			downloads.Add(1)
+		}
+		w.Header().Set("ETag", `"1"`)
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader(content))
+	}))
+	t.Cleanup(server.Close)
+	c := cluster.New(t, 0)
+	nodes := c.Serve(2)
+	c.Found()
+	pull := func(n *cluster.Node, code int, target string) string {
+		return n.Run(code, "kettle", "pull", "--data", n.Data, "--to", t.TempDir(), target).Stdout
+	}
+	url := server.URL + "/a.bin"
+	id := strings.Fields(nodes[0].Run(0, "kettle", "hash", pull(nodes[0], 0, url+"?X-Amz-Credential=me&X-Amz-Signature=right")).Stdout)[0]
+	for _, n := range nodes {
+		pull(n, 4, url)
+		pull(n, 3, id)
+	}
+	open.Store(true)
+	downloads.Store(0)
+	for _, n := range nodes {
+		pull(n, 0, url)
+		pull(n, 0, id)
+	}
+	if downloads.Load() > 0 {
+		t.Error("the file was fetched again, although one byte shows that it needs no signature")
+	}
+}

@@ -5,6 +5,7 @@ package httpclient
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"net"
 	"net/http"
@@ -53,6 +54,8 @@ type Client struct {
 	answered               func(status int)
 	// unevenParts has the lists that [Client.Complete] has gathered, by the version whose checksum covers them.
 	unevenParts *ttlcache.Cache[source.Key, source.Parts]
+	// settled has a hash of each version that a Watch has seen to stand still.
+	settled *ttlcache.Cache[[sha256.Size]byte, struct{}]
 }
 
 // New returns a client. It honours the variables of environment.go.
@@ -83,6 +86,7 @@ func New(config Config) *Client {
 		},
 	}
 	c.unevenParts = ttlcache.New(ttlcache.WithCapacity[source.Key, source.Parts](maxUnevenFiles))
+	c.settled = ttlcache.New(ttlcache.WithCapacity[[sha256.Size]byte, struct{}](maxSettled))
 	c.slow, c.patience, c.slowPatience = newSlowServers(), answerTimeout, slowAnswerTimeout
 	return c
 }

@@ -51,12 +51,6 @@ func FromStore(h http.Header) bool {
 	return h.Get("X-Amz-Request-Id")+h.Get("X-Goog-Generation")+h.Get("X-Ms-Request-Id") != "" || h.Get("Server") == "AmazonS3"
 }
 
-// JustWritten reports whether a response's file could be written again without getting another date.
-func JustWritten(h http.Header) bool {
-	modified, err := http.ParseTime(h.Get("Last-Modified"))
-	return err == nil && ServerTime(h).Sub(modified).Abs() <= time.Second
-}
-
 // Confirmed returns a body of some length that withholds its last bytes unless confirm passes. That calls makeWay if the
 // server may be putting it off because the body is still open, and must then ask again.
 func Confirmed(body io.ReadCloser, length int64, confirm func(makeWay func()) error) io.ReadCloser {

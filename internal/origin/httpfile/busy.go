@@ -17,18 +17,39 @@ const busyPatience = 10 * time.Second
 
 type seriesKey struct{}
 
-// withSeries returns the context of one lookup, whose requests must not overlap.
-func withSeries(ctx context.Context) context.Context {
-	return context.WithValue(ctx, seriesKey{}, new(bool))
+// series is what the answers of one lookup have shown.
+type series struct {
+	answered bool
+	// dates has the ETag that came with each date of the file, as [source.Entry.Modified] spells it. Dates that may be made up are left out.
+	dates map[string]string
+	// sampled is set once the lookup has looked for the newest date.
+	sampled bool
 }
 
-// isLimit reports whether a response refuses a request after the server has answered another of the series.
-func isLimit(ctx context.Context, resp *http.Response) bool {
-	answered, ok := ctx.Value(seriesKey{}).(*bool)
-	if ok && !isBusy(resp) && resp.StatusCode < http.StatusInternalServerError {
-		*answered = true
+// withSeries returns the context of one lookup, whose requests must not overlap.
+func withSeries(ctx context.Context) (context.Context, *series) {
+	s := &series{dates: map[string]string{}}
+	return context.WithValue(ctx, seriesKey{}, s), s
+}
+
+// seriesOf returns a context's series, or a new one that nobody reads.
+func seriesOf(ctx context.Context) *series {
+	s, ok := ctx.Value(seriesKey{}).(*series)
+	if !ok {
+		_, s = withSeries(ctx)
 	}
-	return ok && *answered && isBusy(resp)
+	return s
+}
+
+// hear takes a response. It reports whether that refuses a request after the server has answered another of the series.
+func (s *series) hear(resp *http.Response) (limit bool) {
+	if !isBusy(resp) && resp.StatusCode < http.StatusInternalServerError {
+		s.answered = true
+	}
+	if date := statedDate(resp); date != "" {
+		s.dates[date] = httpclient.StrongETag(resp.Header)
+	}
+	return s.answered && isBusy(resp)
 }
 
 func isBusy(resp *http.Response) bool {
@@ -36,11 +57,14 @@ func isBusy(resp *http.Response) bool {
 }
 
 func (c *Client) sendInSeries(ctx context.Context, r httpclient.Request) (*http.Response, error) {
-	return c.sendWhile(ctx, r, func(resp *http.Response) bool { return isLimit(ctx, resp) })
+	return c.sendWhile(ctx, r, seriesOf(ctx).hear)
 }
 
 func (c *Client) sendPatiently(ctx context.Context, r httpclient.Request) (*http.Response, error) {
-	return c.sendWhile(ctx, r, isBusy)
+	return c.sendWhile(ctx, r, func(resp *http.Response) bool {
+		seriesOf(ctx).hear(resp)
+		return isBusy(resp)
+	})
 }
 
 // sendWhile repeats a request, with growing pauses, while it is refused and patience lasts.

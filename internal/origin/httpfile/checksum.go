@@ -9,9 +9,7 @@ import (
 )
 
 // checksum is [httpclient.Client.Complete] for a file that has answered a probe. Set heads if its server answers a HEAD.
-// It tells heard of any further answer about the whole file.
 func (c *Client) checksum(ctx context.Context, r httpclient.Request, resp *http.Response, file source.Entry, heads bool,
-	heard func(*http.Response),
 ) (source.Checksum, source.Parts, error) {
 	sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp))
 	if sum.Algorithm == 0 && heads && resp.StatusCode == http.StatusPartialContent { // Some come only with the whole file.
@@ -21,7 +19,6 @@ func (c *Client) checksum(ctx context.Context, r httpclient.Request, resp *http.
 			return sum, "", err
 		}
 		if whole.StatusCode == http.StatusOK && httpclient.IsVersion(whole.Header, file) && via(r, whole) == file.Via {
-			heard(whole)
 			sum, parts = httpclient.Checksum(whole, httpclient.FromS3(whole))
 		}
 	}
@@ -34,7 +31,10 @@ func (c *Client) checksum(ctx context.Context, r httpclient.Request, resp *http.
 // partsAt asks about parts at the place that gave a response, since a redirect would lose the question.
 func (c *Client) partsAt(r httpclient.Request, resp *http.Response) httpclient.AskPart {
 	r.URL, r.Token = resp.Request.URL, ""
-	return func(ctx context.Context, part int) (*http.Response, error) { return c.askAgain(ctx, r.ForPart(part)) }
+	return func(ctx context.Context, part int) (*http.Response, error) {
+		ctx, _ = withSeries(ctx) // These requests overlap.
+		return c.askAgain(ctx, r.ForPart(part))
+	}
 }
 
 // askAgain returns the headers of one more answer from a server that has just given one. Its trouble is an error, and does not mean that it has no checksum.

@@ -20,8 +20,13 @@ import (
 var ErrUnversioned error = errcode.New(errcode.Invalid,
 	"the server gives no size or no strong ETag, so the file can only be downloaded whole")
 
-// UnversionedError is ErrUnversioned, with the size that the server has stated, or else zero.
-type UnversionedError struct{ Size int64 }
+// UnversionedError is ErrUnversioned, with what the lookup has learnt for the download.
+type UnversionedError struct {
+	// Size is the one that the server has stated, or else zero.
+	Size int64
+	// Newest is the latest date that the file's servers have given, or zero.
+	Newest time.Time
+}
 
 func (UnversionedError) Error() string { return ErrUnversioned.Error() }
 
@@ -66,7 +71,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	if err != nil {
 		return source.Listing{}, err
 	}
-	ctx = withSeries(ctx)
+	ctx, series := withSeries(ctx)
 	r.Token = ""
 	r.Bare = r.Presigned || !c.http.OnHub(r.URL)
 	file, err := c.probe(ctx, r, address)
@@ -94,7 +99,8 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 			file.Key = source.Key{Size: again.Key.Size}
 		}
 	}
-	if file.Key.Valid() && file.Modified != "" && (file.disputed || c.wanderers.contradictedDate(address, file.ETag) != "") {
+	dated := file.Key.ByAddress() && file.Modified != ""
+	if dated && (series.disputes(file.Entry) || c.wanderers.contradictedDate(address, file.ETag) != "") {
 		if file.Entry, err = c.atNewestDate(ctx, r, address, file.Entry); err != nil {
 			return source.Listing{}, err
 		}
@@ -104,8 +110,13 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 		file.Key = source.Key{Size: file.Key.Size}
 	}
 	if !file.Key.Valid() {
+		if !series.sampled && (len(series.dates) > 1 || c.wanderers.lagged.Has(address)) {
+			if err := c.sample(ctx, r, true, func(*http.Response) {}); err != nil {
+				return source.Listing{}, err
+			}
+		}
 		listing.Files[0] = source.Entry{Path: file.Path}
-		return listing, UnversionedError{file.Key.Size}
+		return listing, UnversionedError{file.Key.Size, series.newest()}
 	}
 	return listing, nil
 }
@@ -114,47 +125,49 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 type probed struct {
 	source.Entry
 	likeness likeness
-	// disputed is set if another answer of the probe had the same ETag and another date.
-	disputed bool
+	header   http.Header
 }
 
 // probe asks for a file's first byte, which unlike HEAD shows whether ranges work and is allowed by links signed for GET.
 // The key of an unversioned file has at most a size.
 //
-// A date has whole seconds, and many servers make their ETag of it, so a second write in the same second keeps the version.
-// A file that has just been written is therefore asked for again once that second is over.
+// A file whose key is by address is asked for until it has settled.
 func (c *Client) probe(ctx context.Context, r httpclient.Request, address string) (probed, error) {
 	const mostPauses = 3
-	file, fresh, err := c.probeOnce(ctx, r, address)
-	first := file
-	for pauses := 0; err == nil && fresh && pauses < mostPauses; pauses++ {
-		pause(ctx, time.Second)
-		before := file
-		file, fresh, err = c.probeOnce(ctx, r, address)
-		replacedInOneStep := file.ETag != before.ETag && (r.Presigned || file.Key.Kind == source.Checked)
-		fresh = fresh && !sameVersion(file.Entry, before.Entry) && !replacedInOneStep
+	watch := c.http.Watch(address)
+	for pauses := 0; ; pauses++ {
+		file, err := c.probeOnce(ctx, r, address)
+		if err != nil || !file.Key.ByAddress() {
+			return file, err
+		}
+		switch motion := watch.Look(file.header, file.Key.Size); {
+		case motion == httpclient.Settled && file.Key.Size == 0 && httpclient.NamesTensors(file.Path): // No read would show that.
+			return file, new(httpclient.TensorHeader).Check(r, file.header, 0)
+		case motion == httpclient.Settled:
+			return file, nil
+		case pauses < mostPauses:
+			pause(ctx, httpclient.Rest)
+		case motion != httpclient.Moving: // The server may make up its dates or its ETags. A whole download finds out.
+			file.Key = source.Key{Size: file.Key.Size}
+			return file, nil
+		default:
+			return file, httpclient.Unsettled(r.Fail(errcode.Unavailable,
+				"the file is being written; waiting for that to end (if its server only makes up new ETags, add #sha256=DIGEST to the URL)"))
+		}
 	}
-	if err != nil || !fresh {
-		return file, err
-	}
-	if file.ETag == first.ETag && file.Key.Size == first.Key.Size && !source.IsPlaceholder(file.ETag) {
-		file.Key = source.Key{Size: file.Key.Size} // The server may date every answer now. A whole download finds out.
-		return file, nil
-	}
-	return file, httpclient.Unsettled(r.Fail(errcode.Unavailable,
-		"the file is being written; waiting for that to end (if its server only makes up new ETags, add #sha256=DIGEST to the URL)"))
 }
 
-func sameVersion(a, b source.Entry) bool { return a.ETag == b.ETag && a.Modified == b.Modified }
+func sameVersion(a, b source.Entry) bool {
+	return a.ETag == b.ETag && a.Modified == b.Modified && a.Key.Size == b.Key.Size
+}
 
-// probeOnce sets fresh if the key is by address, and the file has just been written.
-func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address string) (_ probed, fresh bool, _ error) {
+func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address string) (probed, error) {
 	r.Range = httpclient.FirstByte
 	resp, stated := c.glance(ctx, r)
 	if resp == nil {
 		var err error
 		if resp, err = c.sendInSeries(ctx, r); err != nil {
-			return probed{}, false, err
+			return probed{}, err
 		}
 		httpclient.Discard(resp)
 		// The answer to a HEAD may have a checksum that a range's lacks, and a hiccup must not give the file another key.
@@ -166,20 +179,17 @@ func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address st
 	}
 
 	entry, err := describeProbed(r, resp, address, stated)
-	file := probed{Entry: entry, likeness: likenessOf(r, resp)}
+	file := probed{Entry: entry, likeness: likenessOf(r, resp), header: resp.Header}
 	if err != nil || file.Key.Kind != source.URL {
-		return file, false, err
+		return file, err
 	}
-	sum, parts, err := c.checksum(ctx, r, resp, entry, stated > 0 || resp.Request.Method == http.MethodHead, func(other *http.Response) {
-		date := httpclient.Modified(other.Header)
-		file.disputed = date != "" && date != httpclient.Modified(resp.Header)
-	})
+	sum, parts, err := c.checksum(ctx, r, resp, entry, stated > 0 || resp.Request.Method == http.MethodHead)
 	entry.Parts = parts
 	var versioned bool
 	if file.Entry, versioned = httpclient.Versioned(entry, resp.Header, sum); !versioned {
 		file.Key = source.Key{Size: file.Key.Size}
 	}
-	return file, versioned && httpclient.JustWritten(resp.Header), err
+	return file, err
 }
 
 // describeProbed reads the answer to a probe.
@@ -233,7 +243,7 @@ func (c *Client) glance(ctx context.Context, r httpclient.Request) (_ *http.Resp
 		return nil, -1
 	}
 	httpclient.Discard(resp)
-	if isLimit(ctx, resp) || resp.StatusCode >= http.StatusInternalServerError && resp.StatusCode != http.StatusNotImplemented {
+	if seriesOf(ctx).hear(resp) || resp.StatusCode >= http.StatusInternalServerError && resp.StatusCode != http.StatusNotImplemented {
 		return nil, -1
 	}
 	if httpclient.IsEncoded(resp.Header) {
@@ -244,7 +254,8 @@ func (c *Client) glance(ctx context.Context, r httpclient.Request) (_ *http.Resp
 	}
 	unranged := resp.StatusCode == http.StatusOK && resp.Header.Get("Accept-Ranges") != "bytes" &&
 		resp.ContentLength > 0 && resp.ContentLength <= small
-	if unranged || resp.StatusCode == http.StatusPartialContent || resp.StatusCode == http.StatusTooManyRequests {
+	// A private listing admits its caller to what others have fetched, so it takes a GET.
+	if r.Token == "" && (unranged || resp.StatusCode == http.StatusPartialContent) || resp.StatusCode == http.StatusTooManyRequests {
 		return resp, stated
 	}
 	return nil, stated

@@ -64,16 +64,27 @@ func checkPage(r httpclient.Request, resp *http.Response) error {
 	return httpclient.CheckContent(r, resp, name)
 }
 
-// isMessage reports whether a short body is what an API says in place of weights or an archive.
-func isMessage(r httpclient.Request, resp *http.Response, body []byte) bool {
-	return source.IsDataFile(fileName(r.URL)) && extension(r) != ".json" &&
-		strings.Contains(resp.Header.Get("Content-Type"), "json") && bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) && json.Valid(body)
+// isMessage reports whether the start of a body is what an API or a proxy says in place of weights or an archive. Whole is set if there is no more.
+func isMessage(r httpclient.Request, resp *http.Response, start []byte, whole bool) bool {
+	if !source.IsDataFile(fileName(r.URL)) || !httpclient.IsText(start) {
+		return false
+	}
+	kind, trimmed := resp.Header.Get("Content-Type"), bytes.TrimSpace(start)
+	structured := bytes.HasPrefix(trimmed, []byte("{")) || bytes.HasPrefix(trimmed, []byte("["))
+	sentence := whole && strings.HasPrefix(kind, "text/plain") && bytes.Contains(trimmed, []byte(" "))
+	switch extension(r) {
+	case ".json":
+		return sentence && !structured && !json.Valid(start)
+	case ".bin", ".ckpt", ".pth": // These name no one format.
+		return sentence || strings.Contains(kind, "json") && structured && json.Valid(start)
+	}
+	return true
 }
 
 // isPage reports whether a body with the given start is a web page. The type alone says little, since scripts send text/html by default.
 func isPage(r httpclient.Request, resp *http.Response, start []byte) bool {
 	namesText := slices.Contains(textExtensions, extension(r)) && !misled(r, resp)
-	typedAsPage := httpclient.IsHTML(resp.Header) && strings.HasPrefix(http.DetectContentType(start), "text/")
+	typedAsPage := httpclient.IsHTML(resp.Header) && httpclient.IsText(start)
 	return documentStart().Match(start) || !namesText && fragmentStart().Match(start) || typedAsPage && commonTag().Match(start)
 }
 
@@ -95,8 +106,10 @@ func sniff(r httpclient.Request, resp *http.Response, body io.ReadCloser, checke
 		err = r.Misconfigured("this is a web page, which cannot be told from one that a proxy sends in its place; " + advice)
 	case page && !source.IsDataFile(fileName(r.URL)):
 		err = r.Garbled("%s (%s)", httpclient.ErrorPage, advice)
-	case page, isMessage(r, resp, start):
+	case page:
 		err = r.Garbled(httpclient.ErrorPage)
+	case isMessage(r, resp, start, errors.Is(err, io.EOF) && resp.StatusCode == http.StatusOK):
+		err = r.Garbled("a text in place of the file (if you want that text, add #sha256=DIGEST to the URL)")
 	case !cutInTag:
 		return struct {
 			io.Reader

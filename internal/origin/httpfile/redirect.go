@@ -67,6 +67,8 @@ type wanderers struct {
 	changed *ttlcache.Cache[string, string]
 	// redated has, by URL and ETag, the listed date that a read on any machine has lately contradicted, or keepsMoving.
 	redated *ttlcache.Cache[string, string]
+	// lagged has the URLs of which a download has lately met a newer date than its own.
+	lagged *ttlcache.Cache[string, string]
 }
 
 const keepsMoving = "*"
@@ -77,7 +79,7 @@ func newWanderers() wanderers {
 		return ttlcache.New(ttlcache.WithTTL[string, string](memory), ttlcache.WithCapacity[string, string](most),
 			ttlcache.WithDisableTouchOnHit[string, string]())
 	}
-	return wanderers{newCache(), newCache(), newCache()}
+	return wanderers{newCache(), newCache(), newCache(), newCache()}
 }
 
 // moved notes that a file's URL no longer leads where it did when it was listed.
@@ -141,7 +143,7 @@ func (c *Client) wavers(ctx context.Context, r httpclient.Request, address strin
 	}
 	left := false
 	for range probes {
-		again, _, err := c.probeOnce(ctx, r, address)
+		again, err := c.probeOnce(ctx, r, address)
 		if err != nil {
 			return false
 		} else if left && sameVersion(again.Entry, file) {

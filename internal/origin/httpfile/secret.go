@@ -19,7 +19,7 @@ func likenessOf(r httpclient.Request, resp *http.Response) likeness {
 	size, err := probedSize(r, resp)
 	version := resp.Header.Get("ETag")
 	if version == "" || source.IsPlaceholder(version) {
-		if version = resp.Header.Get("Last-Modified"); httpclient.JustWritten(resp.Header) { // The server may date everything now.
+		if version = resp.Header.Get("Last-Modified"); httpclient.DatedNow(resp.Header) { // The server may date everything now.
 			return ""
 		}
 	}
@@ -47,7 +47,7 @@ func (c *Client) withoutQuery(ctx context.Context, r httpclient.Request, file li
 		return httpclient.No
 	}
 	for range 2 {
-		offered, err := c.askWith(ctx, r, "")
+		offered, err := c.askWith(ctx, r, "", file)
 		switch {
 		case offered == file:
 			return httpclient.Yes
@@ -62,7 +62,7 @@ func (c *Client) withoutQuery(ctx context.Context, r httpclient.Request, file li
 }
 
 func (c *Client) offers(ctx context.Context, r httpclient.Request) bool {
-	_, err := c.askWith(ctx, r, r.URL.RawQuery)
+	_, err := c.askWith(ctx, r, r.URL.RawQuery, "any")
 	return err == nil
 }
 
@@ -71,17 +71,18 @@ func unanswered(err error) bool {
 	return why != nil && why.Kind == errcode.Unavailable && !why.Answered
 }
 
-// askWith returns what the server offers under some query.
-func (c *Client) askWith(ctx context.Context, r httpclient.Request, query string) (likeness, error) {
+// askWith returns what the server offers under some query. A server may check its links only on a GET, so a HEAD can only show that it does
+// not offer the wanted file. That spares a server which ignores Range from sending another.
+func (c *Client) askWith(ctx context.Context, r httpclient.Request, query string, wanted likeness) (likeness, error) {
 	other := *r.URL
 	other.RawQuery = query
 	r.Method, r.URL = http.MethodHead, &other
-	resp, err := c.sendInSeries(ctx, r)
+	resp, err := c.sendAside(ctx, r)
 	if err == nil && (resp.StatusCode == http.StatusMethodNotAllowed || resp.StatusCode == http.StatusNotImplemented ||
-		resp.StatusCode == http.StatusOK && likenessOf(r, resp) == "") {
+		resp.StatusCode == http.StatusOK && likenessOf(r, resp) == "" || likenessOf(r, resp) == wanted) {
 		httpclient.Discard(resp)
 		r.Method, r.Range = http.MethodGet, httpclient.FirstByte
-		resp, err = c.sendInSeries(ctx, r)
+		resp, err = c.sendAside(ctx, r)
 	}
 	if err != nil {
 		return "", err
@@ -89,4 +90,9 @@ func (c *Client) askWith(ctx context.Context, r httpclient.Request, query string
 	httpclient.Discard(resp)
 	_, err = probedSize(r, resp)
 	return likenessOf(r, resp), err
+}
+
+// sendAside is sendInSeries for a request that may be about another file, after the server has answered.
+func (c *Client) sendAside(ctx context.Context, r httpclient.Request) (*http.Response, error) {
+	return c.sendWhile(ctx, r, isBusy)
 }

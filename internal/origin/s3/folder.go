@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,10 +39,12 @@ type objectList struct {
 type listedVersion struct {
 	etag    string // without its quotes
 	written int64  // in Unix nanoseconds, or zero
+	size    int64  // or zero
 }
 
-func newListedVersion(etag, lastModified string) listedVersion {
+func newListedVersion(etag, lastModified, size string) listedVersion {
 	v := listedVersion{etag: strings.Clone(strings.Trim(etag[:min(len(etag), maxListedETag)], `"`))}
+	v.size, _ = strconv.ParseInt(size, 10, 64)
 	if written, err := time.Parse(time.RFC3339, lastModified); err == nil {
 		v.written = written.UnixNano()
 	}
@@ -78,6 +81,18 @@ func (l objectList) changesSince(earlier objectList) (paths []string) {
 	return paths
 }
 
+// resizedSince returns those of some paths that both lists have, at different sizes.
+func (l objectList) resizedSince(earlier objectList, paths []string) map[string]bool {
+	resized := map[string]bool{}
+	for _, p := range paths {
+		old, had := earlier.versions[p]
+		if now, has := l.versions[p]; had && has && old.size != now.size {
+			resized[p] = true
+		}
+	}
+	return resized
+}
+
 // object is what a HEAD says of one.
 type object struct {
 	source.Entry
@@ -91,20 +106,18 @@ type object struct {
 
 // folder describes the objects under a prefix.
 func (b bucket) folder(ctx context.Context, prefix string) ([]source.Entry, []source.Unfit, error) {
-	coming, sure, err := b.uploadsUnder(ctx, prefix, false) // After the list, it would miss those that end in between.
-	if err != nil {
-		return nil, nil, err
-	}
-	objects, err := b.objectsUnder(ctx, prefix)
-	if err == nil && !sure { // A store that answers now was only away.
-		if coming, sure, err = b.uploadsUnder(ctx, prefix, true); err == nil && sure {
-			objects, err = b.objectsUnder(ctx, prefix)
-		}
-	}
+	var objects map[string]object
+	coming, err := b.withUploads(ctx, prefix, "", func() (err error) {
+		objects, err = b.objectsUnder(ctx, prefix)
+		return err
+	})
 	if err != nil {
 		return nil, nil, err
 	}
 	files, unfit, err := b.filesAmong(prefix, objects)
+	if errcode.Is(err, errcode.FileNotFound) && len(coming) > 0 {
+		return nil, nil, b.awaitUpload(prefix)
+	}
 	return files, append(unfit, coming.unfit(objects)...), err
 }
 
@@ -121,11 +134,18 @@ func (b bucket) objectsUnder(ctx context.Context, prefix string) (map[string]obj
 			return nil, err
 		}
 		changed := list.changesSince(last)
+		var resized map[string]bool
+		if !b.replacesInOneStep() {
+			resized = list.resizedSince(last, changed)
+		}
 		if len(changed) == 0 || lists > 2 && asListed && last.onOnePage(slices.Concat(lastChanged, changed)) ||
 			lists == maxLists && len(changed) == 1 && slices.Equal(changed, lastChanged) {
+			for p := range resized { // What was seen of it may be only its start.
+				objects[p] = object{unfit: true, broken: objects[p].broken}
+			}
 			return objects, nil
 		}
-		if err := b.update(ctx, prefix, objects, list, changed); err != nil {
+		if err := b.update(ctx, prefix, objects, list, changed, resized); err != nil {
 			return nil, err
 		}
 		// One page is of one moment, so it needs no other if every object has been seen as it lists it. That lets a prefix grow.
@@ -147,7 +167,9 @@ func (b bucket) objectsUnder(ctx context.Context, prefix string) (map[string]obj
 
 // update asks about the objects that have changed, because a list has no digests, and because the right to list objects is
 // not the right to read them.
-func (b bucket) update(ctx context.Context, prefix string, objects map[string]object, list objectList, changed []string) error {
+func (b bucket) update(ctx context.Context, prefix string, objects map[string]object, list objectList, changed []string,
+	resized map[string]bool,
+) error {
 	var paths []string
 	for _, p := range changed {
 		delete(objects, p)
@@ -162,7 +184,7 @@ func (b bucket) update(ctx context.Context, prefix string, objects map[string]ob
 	}
 	slices.Sort(paths)
 	described := make([]object, len(paths))
-	err := b.describeAll(ctx, prefix, paths, func(i int, o object, err error) error {
+	err := b.describeAll(ctx, prefix, paths, resized, func(i int, o object, err error) error {
 		if errcode.Is(err, errcode.FileNotFound) || errors.Is(err, source.ErrUnsettled) {
 			o, err = object{unfit: true}, nil
 		} else if rule, unfit := errors.AsType[unfitError](err); unfit {

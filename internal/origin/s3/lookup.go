@@ -59,11 +59,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	var named object
 	var refusal error
 	if key != prefix {
-		name := strings.LastIndexByte(key, '/') + 1
-		err = b.describeAll(ctx, key[:name], []string{key[name:]}, func(_ int, o object, err error) error {
-			named = o
-			return err
-		})
+		named, err = b.named(ctx, key)
 		switch {
 		case err == nil && named.Key.Size > 0 && !named.marker:
 			listing.Files = []source.Entry{named.Entry}
@@ -90,6 +86,24 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	return listing, nil
 }
 
+// named describes the object of a key. It fails while an upload of that key is under way.
+func (b bucket) named(ctx context.Context, key string) (named object, _ error) {
+	name := strings.LastIndexByte(key, '/') + 1
+	var absent error
+	coming, err := b.withUploads(ctx, key[:name], key[name:], func() error {
+		return b.describeAll(ctx, key[:name], []string{key[name:]}, nil, func(_ int, o object, err error) error {
+			if named, absent = o, nil; errcode.Is(err, errcode.FileNotFound) {
+				absent, err = err, nil
+			}
+			return err
+		})
+	})
+	if err == nil && coming.replace(key[name:], named) {
+		return object{}, b.awaitUpload(key)
+	}
+	return named, cmp.Or(err, absent)
+}
+
 func (b bucket) checkPaths(key string, files []source.Entry) error {
 	if err := source.CheckPaths(files); err != nil {
 		return b.request(http.MethodGet, key).Fail(errcode.Invalid,
@@ -101,7 +115,7 @@ func (b bucket) checkPaths(key string, files []source.Entry) error {
 // page is one answer to ListObjectsV2.
 type page struct {
 	XMLName  xml.Name `xml:"ListBucketResult"`
-	Contents []struct{ Key, ETag, LastModified string }
+	Contents []struct{ Key, ETag, LastModified, Size string }
 	// EncodingType is "url" if the store has escaped the keys, as it was asked to.
 	EncodingType          string
 	IsTruncated           bool
@@ -131,7 +145,7 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 			if !leftOut(key, path) {
 				l.unsorted = l.unsorted || path < latest
 				latest = path
-				l.versions[path] = newListedVersion(object.ETag, object.LastModified)
+				l.versions[path] = newListedVersion(object.ETag, object.LastModified, object.Size)
 				pathBytes += len(path)
 			}
 		}
@@ -212,6 +226,10 @@ func (b bucket) describe(ctx context.Context, key, path string, resp *http.Respo
 		return file, unfit(source.TooLarge)
 	case file.ETag == "":
 		return file, unfit(source.Unversioned)
+	case size == 0 && httpclient.NamesTensors(path) && httpclient.WrittenLongAgo(resp.Header): // No read would show that.
+		return file, unfit(source.NoTensors)
+	case size == 0 && httpclient.NamesTensors(path):
+		return file, httpclient.Unsettled(r.Fail(errcode.Unavailable, "%w; waiting, since this object is still empty", source.ErrUnsettled))
 	}
 	if size > 0 && mayBeUnreadable(resp.Header) {
 		if err := b.readFirstByte(ctx, key); err != nil {
@@ -262,7 +280,7 @@ func (b bucket) readFirstByte(ctx context.Context, key string) error {
 // There the SHA-256 is the checksum of a key by address: see journal/a-gateways-digest-names-no-content.md.
 func (b bucket) contentName(h http.Header) (manifest.Hash, bool) {
 	digest, whole := wholeSHA256(h)
-	return digest, whole && b.Endpoint == ""
+	return digest, whole && b.replacesInOneStep()
 }
 
 // wholeSHA256 returns the SHA-256 of an object's content, if the store has it. For an object that was uploaded in parts

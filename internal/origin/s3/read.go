@@ -55,13 +55,17 @@ func (b bucket) open(ctx context.Context, loc source.Location, offset, length in
 	// These are whatever the uploader set. The ETag shows that the bytes are the object's own.
 	resp.Header.Del("Content-Encoding")
 	resp.Header.Del("Content-Type")
-	return r.ReadRange(resp, loc.Entry, offset, length)
+	body, err := r.ReadRange(resp, loc.Entry, offset, length)
+	if err != nil || offset > 0 {
+		return body, err
+	}
+	return r.CheckTensors(resp, body, loc.Entry, func(offset, length int64) (io.ReadCloser, error) { return b.open(ctx, loc, offset, length) })
 }
 
 // confirm fails unless the store still describes the listed version.
 func (b bucket) confirm(ctx context.Context, loc source.Location) error {
 	now, err := b.head(ctx, keyAt(loc))
-	if errcode.Is(err, errcode.FileNotFound) || err == nil && !httpclient.IsVersion(now.Header, loc.Entry) {
+	if errcode.Is(err, errcode.FileNotFound) || err == nil && (!httpclient.IsVersion(now.Header, loc.Entry) || now.ContentLength > loc.Key.Size) {
 		return b.request(http.MethodHead, keyAt(loc)).Changed()
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
@@ -170,6 +171,7 @@ func TestLogsThatKeepChangingHoldUpOnlyThoseWhoChooseThem(t *testing.T) {
 			return
 		}
 		w.Header().Set("ETag", fmt.Sprintf(`"%d"`, writes.Add(1)))
+		w.Header().Set("Last-Modified", time.Unix(1e9, 0).UTC().Format(http.TimeFormat))
 		w.Header().Set("Content-Length", "9")
 	}))
 	defer store.Close()

@@ -14,70 +14,86 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// An object's date is taken only once its second is over: another write in that second could keep both the date and the ETag.
-// So objects are asked about in rounds, a second apart, and all those that were just written share each pause.
+// An object is taken only once it has settled, as [httpclient.Watch] judges. Objects are asked about in rounds, so that all those
+// that need another look share each pause.
 
 // maxPauses is for how many seconds an object's date may keep moving before the object is refused.
 const maxPauses = 3
 
+// watched is an object that needs another look.
+type watched struct {
+	*httpclient.Watch
+	last *http.Response
+}
+
 // describeAll passes the result for each of some paths to take, which may be called concurrently. An error from take ends it.
-func (b bucket) describeAll(ctx context.Context, prefix string, paths []string, take func(i int, o object, err error) error) error {
-	fresh := make([]*http.Response, len(paths)) // the last answer about each object that needs another round
+// Resized has the paths of the objects that have lately had another size.
+func (b bucket) describeAll(ctx context.Context, prefix string, paths []string, resized map[string]bool,
+	take func(i int, o object, err error) error,
+) error {
+	waiting := make([]*watched, len(paths))
 	for pauses := 0; ; pauses++ {
 		heads, round := errgroup.WithContext(ctx)
 		heads.SetLimit(parallelHeads)
 		for i := 0; i < len(paths) && round.Err() == nil; i++ {
-			if pauses > 0 && fresh[i] == nil {
+			if pauses > 0 && waiting[i] == nil {
 				continue
 			}
 			heads.Go(func() error {
-				key, before := prefix+paths[i], fresh[i]
-				resp, settled, err := b.headIfSettled(round, key, before, pauses)
-				if fresh[i] = nil; err != nil {
+				key, w := prefix+paths[i], waiting[i]
+				if waiting[i] = nil; w == nil {
+					w = &watched{Watch: b.client.http.Watch(b.objectURL(key))}
+					w.Suspect = resized[paths[i]]
+				}
+				settled, err := b.look(round, key, paths[i], w, pauses)
+				if err != nil {
 					return take(i, object{}, err)
 				} else if !settled {
-					fresh[i] = resp
+					waiting[i] = w
 					return nil
 				}
-				o, err := b.describe(round, key, paths[i], resp)
+				o, err := b.describe(round, key, paths[i], w.last)
 				return take(i, o, err)
 			})
 		}
-		if err := heads.Wait(); err != nil || !slices.ContainsFunc(fresh, func(r *http.Response) bool { return r != nil }) {
+		if err := heads.Wait(); err != nil || !slices.ContainsFunc(waiting, func(w *watched) bool { return w != nil }) {
 			return cmp.Or(err, ctx.Err())
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(time.Second):
+		case <-time.After(httpclient.Rest):
 		}
 	}
 }
 
-// headIfSettled is one round for one object. Before is the answer of the last round, or nil.
-func (b bucket) headIfSettled(ctx context.Context, key string, before *http.Response, pauses int) (_ *http.Response, settled bool, _ error) {
-	now, err := b.head(ctx, key)
-	if err != nil {
-		return nil, false, err
+// replacesInOneStep reports whether the store is known never to show an object that is being written. Any but Amazon's may be a gateway to files.
+func (b bucket) replacesInOneStep() bool { return b.Endpoint == "" }
+
+// look is one round for one object. If the object has settled, w.last describes it.
+func (b bucket) look(ctx context.Context, key, path string, w *watched, pauses int) (settled bool, err error) {
+	before := w.last
+	if w.last, err = b.head(ctx, key); err != nil || b.replacesInOneStep() {
+		return err == nil, err
 	}
-	if before == nil {
-		_, named := b.contentName(now.Header)
-		return now, named || !httpclient.JustWritten(now.Header), nil
+	if listed, known := b.known[path]; known && !w.Suspect && listed.Key.Size == w.last.ContentLength &&
+		listed.ETag == httpclient.StrongETag(w.last.Header) && listed.Modified == httpclient.Modified(w.last.Header) {
+		return true, nil // An earlier lookup has seen this version stand still.
 	}
-	etag, r := now.Header.Get("ETag"), b.request(http.MethodHead, key)
-	sum, _ := httpclient.Checksum(before, !b.OpaqueETags)
-	switch {
-	case etag != before.Header.Get("ETag"): // The store has shown that its ETags follow the content.
-		return now, true, nil
-	case httpclient.Modified(now.Header) == httpclient.Modified(before.Header):
-		return now, true, nil
-	case now.ContentLength != before.ContentLength, sum.Algorithm == 0 && source.IsPlaceholder(etag): // A gateway's file is being written.
-		return nil, false, httpclient.Unsettled(r.Fail(errcode.Unavailable,
-			"%w, or the store dates every answer now; waiting for this object to keep its date for a second", source.ErrUnsettled))
-	case sum.Algorithm != 0: // The checksum will show whether the bytes are whole, and no later pull will find the earlier date.
-		return before, true, nil
-	case pauses < maxPauses:
-		return now, false, nil
+	r := b.request(http.MethodHead, key)
+	switch motion := w.Look(w.last.Header, w.last.ContentLength); motion {
+	case httpclient.Settled, httpclient.Unproven:
+		return motion == httpclient.Settled, nil
+	case httpclient.Redated:
+		if sum, _ := httpclient.Checksum(before, !b.OpaqueETags); sum.Algorithm != 0 {
+			w.last = before // The checksum will show whether the bytes are whole, and no later pull will find the earlier date.
+			return true, nil
+		} else if pauses < maxPauses {
+			return false, nil
+		}
+		return false, r.Fail(errcode.Invalid, "%w", unfitError(source.DatedNow))
+	default:
+		return false, httpclient.Unsettled(r.Fail(errcode.Unavailable,
+			"%w, or the store dates every answer now; waiting for this object to keep its size, ETag and date for a second", source.ErrUnsettled))
 	}
-	return nil, false, r.Fail(errcode.Invalid, "%w", unfitError(source.DatedNow))
 }

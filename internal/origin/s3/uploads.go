@@ -29,12 +29,32 @@ const refusedWithin = 5 * time.Second
 // uploads has when the latest unfinished upload of each path began.
 type uploads map[string]time.Time
 
-// uploadsUnder returns the recent ones on the first page of a prefix's uploads. There are none if the store will not tell
+// withUploads calls describe, and returns the uploads that were under way just before, among the paths under a prefix that have some start.
+// Asked afterwards, the store would leave out those that have ended in between.
+func (b bucket) withUploads(ctx context.Context, prefix, start string, describe func() error) (uploads, error) {
+	coming, sure, err := b.uploadsUnder(ctx, prefix, start, false)
+	if err == nil {
+		err = describe()
+	}
+	if err == nil && !sure { // A store that answers now was only away.
+		if coming, sure, err = b.uploadsUnder(ctx, prefix, start, true); err == nil && sure {
+			err = describe()
+		}
+	}
+	return coming, err
+}
+
+func (b bucket) awaitUpload(key string) error {
+	return httpclient.Unsettled(b.request(http.MethodGet, key).Fail(errcode.Unavailable,
+		"%w; waiting for an upload in parts to end (one that was abandoned counts for an hour, unless it is aborted)", source.ErrUnsettled))
+}
+
+// uploadsUnder returns the recent ones on the first page of those uploads. There are none if the store will not tell
 // this caller. Sure is unset after a failure that may be an outage, or else a gateway's way to refuse the question. Listed is set if
-// the store has just answered a list, so that it is no outage.
-func (b bucket) uploadsUnder(ctx context.Context, prefix string, listed bool) (_ uploads, sure bool, _ error) {
+// the store has just answered another request, so that it is no outage.
+func (b bucket) uploadsUnder(ctx context.Context, prefix, start string, listed bool) (_ uploads, sure bool, _ error) {
 	began := time.Now()
-	found, err := retry(ctx, func() (uploads, error) { return b.askUploads(ctx, prefix) })
+	found, err := retry(ctx, func() (uploads, error) { return b.askUploads(ctx, prefix, start) })
 	switch why := errcode.From(err); {
 	case why == nil:
 		b.client.telling.Set(b.address, struct{}{}, abandonedAfter)
@@ -51,9 +71,9 @@ func (b bucket) uploadsUnder(ctx context.Context, prefix string, listed bool) (_
 	return nil, false, ctx.Err()
 }
 
-func (b bucket) askUploads(ctx context.Context, prefix string) (uploads, error) {
+func (b bucket) askUploads(ctx context.Context, prefix, start string) (uploads, error) {
 	r, found := b.request(http.MethodGet, prefix), uploads{}
-	r.URL = bucketQuery(url.Values{"uploads": {""}, "prefix": {prefix}})
+	r.URL = bucketQuery(url.Values{"uploads": {""}, "prefix": {prefix + start}})
 	resp, err := b.send(ctx, r)
 	if err != nil {
 		return nil, err
@@ -81,11 +101,16 @@ func (b bucket) askUploads(ctx context.Context, prefix string) (uploads, error) 
 	return found, nil
 }
 
-// unfit returns those that no other upload has overtaken. An object may be dated by the second in which its upload began, and a
-// request that was repeated leaves another of that second.
+// replace reports whether an upload will replace the object at a path, which may be zero, because no other upload has overtaken it.
+// An object may be dated by the second in which its upload began, and a request that was repeated leaves another of that second.
+func (u uploads) replace(path string, o object) bool {
+	return o.written.Before(u[path].Truncate(time.Second))
+}
+
+// unfit returns the paths whose objects the uploads will make or replace.
 func (u uploads) unfit(objects map[string]object) (unfit []source.Unfit) {
 	for _, path := range slices.Sorted(maps.Keys(u)) {
-		if objects[path].written.Before(u[path].Truncate(time.Second)) {
+		if u.replace(path, objects[path]) {
 			unfit = append(unfit, source.NewUnfit(path, ""))
 		}
 	}

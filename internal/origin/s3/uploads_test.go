@@ -123,3 +123,21 @@ func TestAStoreThatFailsToTellOfUploadsIsNotTakenToHaveNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUploadInPartsHoldsUpEveryNameOfItsObject(t *testing.T) {
+	for url, c := range map[string]struct {
+		key   string
+		waits bool
+	}{
+		"s3://b/run/1":   {"run/1", true},
+		"s3://b/run/new": {"run/new", true},
+		"s3://b/next/":   {"next/1", true},
+		"s3://b/next":    {"next/1", true},
+		"s3://b/run/2":   {"run/2.tmp", false},
+	} {
+		s := &store{pageSize: 1000, objects: map[string]string{"run/1": "old", "run/2": "old"}, uploads: map[string]time.Time{c.key: time.Now()}}
+		if _, err := s.lookUp(t, url); c.waits && !errors.Is(err, source.ErrUnsettled) || !c.waits && err != nil {
+			t.Errorf("%s, while %s is being uploaded: got %v", url, c.key, err)
+		}
+	}
+}

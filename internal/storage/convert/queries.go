@@ -86,9 +86,9 @@ func closeSecretFiles(f Folder, ledger *access.Ledger, listings []source.Listing
 			keys := slices.DeleteFunc(f.Store.Alike(e.Key), func(key source.Key) bool {
 				return !f.Store.Has(key) || len(ledger.Owners(key)) > 0 || delivered[stored.Root]
 			})
-			exposed[l.Owner()] = append(exposed[l.Owner()], keys...)
+			exposed[l.PrivateOwner()] = append(exposed[l.PrivateOwner()], keys...)
 			if stored.Sealed && e.Root == stored.Root {
-				served[l.Owner()] = append(served[l.Owner()], keys...)
+				served[l.PrivateOwner()] = append(served[l.PrivateOwner()], keys...)
 			}
 		}
 	}
