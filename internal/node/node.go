@@ -286,6 +286,7 @@ func (n *Node) openListings(files *storage.Store) (err error) {
 	cfg := n.cfg
 	n.listings, err = listings.Open(listings.Config{
 		Data: cfg.Data, Hub: n.Hub(), HubName: n.hubName(), Listen: cfg.Listen, Origins: cfg.Origins, Pace: n.paceOrigin,
+		Site: cfg.Site, Sites: func() []string { return slices.Collect(maps.Keys(n.reloaded.Load().Remotes)) },
 		AccessGrace: *cmp.Or(cfg.AccessGrace, new(source.DefaultAccessGrace)),
 		Origin:      n.origin, Store: files, Catalog: n.catalog, Calls: n.calls, Loop: n.loop, Log: cfg.Log, FS: cfg.disk(),
 	}, listingsHost{n})

@@ -37,6 +37,8 @@ func calls() []callKind {
 		defineCall(&TakeSeat{}, InCore|Repeatable),
 		defineCall(&Refusal{}, InCore|Repeatable),
 
+		defineCall(&FindClosed{}, Repeatable),
+
 		defineCall(&NameSync{}, Repeatable),
 		defineCall(&NameChange{}, Repeatable),
 		defineCall(&BindTag{}, Repeatable),

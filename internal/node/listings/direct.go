@@ -90,10 +90,10 @@ func (s *Service) checkURL(ctx context.Context, address string, waiting func(rea
 	return nil
 }
 
-// Throttled reports whether the hub has recently rate-limited a token's lookup of a repository.
+// Throttled reports whether the hub has rate-limited a token's lookup of a repository: lately, or with a pause that is not over.
 func (s *Service) Throttled(repo, token string) bool {
 	name := source.Target{Repo: repo}
-	return s.gate.throttles.has(recentKey{target: name, credential: s.question(name, token).Credential}, AccessLife)
+	return s.gate.throttles.Has(recentKey{target: name, credential: s.question(name, token).Credential})
 }
 
 // Begun returns the listing of a URL without an ETag whose download gave the key. A pull that has lost its daemon goes on

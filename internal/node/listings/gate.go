@@ -17,7 +17,7 @@ import (
 
 // gate is what this node remembers of the origins' answers: the listings in its catalog, and the grants and refusals in its
 // ledger. record.go records them, report.go and memory.go answer from them, and
-// marks.go says what they mean for the stored files.
+// marks.go and closing.go say what they mean for the stored files.
 // It is safe for concurrent use, and its methods may wait for the disk.
 type gate struct {
 	ledger  *ledger.Ledger
@@ -32,18 +32,27 @@ type gate struct {
 	hub string
 	// settling is held while an addition is opened or closed, so that two of the same files cannot do both.
 	settling sync.Mutex
+	// closing is held while a repository's files are closed or opened. It guards fetching, which has the permits of public listings
+	// with the subject that would close each, and open, which has the repositories that have been listed as public.
+	closing  sync.Mutex
+	fetching map[*Permit]ledger.Subject
+	open     map[ledger.Subject]source.Target
+	reviewed sync.Once
 
 	// permissions and refusals have the recent answers to each caller, by commit.
 	permissions, refusals recent
 	// pinsUsed has the callers whom the hub has recently refused a commit, and who were given it because it is pinned.
 	pinsUsed recent
-	// throttles has the lookups that the hub has recently rate-limited, by repository.
-	throttles recent
+	// throttles has the lookups that the hub is rate-limiting, by repository.
+	throttles *ttlcache.Cache[recentKey, struct{}]
 	// announced has when each pin was last heard of.
 	announced *ttlcache.Cache[ledger.Owner, time.Time]
 	// commits has those that anybody in the site has lately looked up, by the owner that each is if its origin gives no identifier.
 	commits *ttlcache.Cache[ledger.Owner, source.Target]
 }
+
+// maxThrottles bounds gate.throttles.
+const maxThrottles = 1 << 14
 
 func openGate(cfg Config) (*gate, error) {
 	stored := ledger.Config{FS: cfg.FS, Data: cfg.Data, Hub: cfg.Hub, Stored: cfg.Store.Has, PackOf: cfg.Store.PackOf, Remembers: cfg.Catalog.Any}
@@ -57,7 +66,9 @@ func openGate(cfg Config) (*gate, error) {
 	}
 	g := &gate{
 		ledger: book, catalog: cfg.Catalog, store: cfg.Store, log: cfg.Log, hub: cfg.HubName,
-		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
+		fetching: map[*Permit]ledger.Subject{}, open: map[ledger.Subject]source.Target{},
+		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(),
+		throttles: ttlcache.New(ttlcache.WithCapacity[recentKey, struct{}](maxThrottles)),
 		announced: ttlcache.New(ttlcache.WithCapacity[ledger.Owner, time.Time](maxAnnounced)),
 		commits:   ttlcache.New(ttlcache.WithCapacity[ledger.Owner, source.Target](maxCommits)),
 	}

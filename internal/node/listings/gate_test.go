@@ -34,6 +34,7 @@ func gateIn(t *testing.T, data string) *gate {
 	}
 	return &gate{
 		ledger: book, catalog: listings, log: slog.Default(), permissions: newRecent(), refusals: newRecent(),
+		fetching: map[*Permit]ledger.Subject{}, open: map[ledger.Subject]source.Target{},
 		pins: func() ([]inventory.Release, error) { return nil, nil },
 	}
 }

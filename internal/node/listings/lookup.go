@@ -184,7 +184,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		}
 		awaitLeave()
 		if err = ctx.Err(); err == nil {
-			record, current, err = r.host.Download(ctx, q.Target, token, unversioned.Size)
+			record, current, err = r.host.Download(ctx, q.Target, token, unversioned)
 		}
 		allowed = time.Now()
 		if asked = allowed; err == nil {

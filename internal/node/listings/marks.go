@@ -62,37 +62,6 @@ func (g *gate) importing(ctx context.Context, owners ...ledger.Owner) context.Co
 	})
 }
 
-// closeFiles makes private the files of a repository that has been public until now. Those that are also in a pin, or have
-// been delivered from some other public source, stay as they are.
-func (g *gate) closeFiles(opened []catalog.Item) {
-	opened = slices.DeleteFunc(slices.Clone(opened), func(item catalog.Item) bool { return !item.Origin().HasRevisions() })
-	if len(opened) == 0 {
-		return
-	}
-	pins, _ := g.pins()
-	closing, open := ledger.Everyone(opened[0].Target()), map[source.Key]bool{}
-	for item := range g.catalog.All() {
-		anyone := ledger.Everyone(item.Target())
-		if !item.Private && anyone != closing && !g.ledger.Standing(anyone).Refused || isPinnedBy(pins, item) {
-			for _, e := range item.Files {
-				open[e.Key] = open[e.Key] || !e.Root.IsZero()
-			}
-		}
-	}
-	closes := make([][]source.Key, len(opened))
-	for i, item := range opened {
-		closes[i] = slices.DeleteFunc(source.Keys(item.Files), func(key source.Key) bool {
-			return open[key] || !g.store.Has(key) || len(g.ledger.Owners(key)) > 0
-		})
-	}
-	for i, item := range opened {
-		g.warn(g.ledger.Close(closes[i], item.PrivateOwner()))
-		// Only a whole file was there for anyone. The rest of another may yet come from a private source.
-		whole := slices.DeleteFunc(closes[i], func(key source.Key) bool { return !g.isWhole(key) })
-		g.warn(g.ledger.Belong(whole, item.PrivateOwner(), item.Owner()))
-	}
-}
-
 // owns reports whether this node knows that the readers of a source may have a file.
 func (g *gate) owns(owner ledger.Owner, key source.Key) bool {
 	belongs := g.ledger.Belongs(key)

@@ -64,6 +64,8 @@ func (p *Permit) Begin(ctx context.Context, waiting func(reason string)) (allowe
 	err := context.Cause(allowed)
 	if err == nil && p.listing.Private && p.source != (ledger.Owner{}) {
 		err = p.service.gate.markFetching(p.listing)
+	} else if err == nil && !p.listing.Private {
+		p.service.gate.beginPublic(p)
 	}
 	if err != nil {
 		p.stop()
@@ -72,7 +74,10 @@ func (p *Permit) Begin(ctx context.Context, waiting func(reason string)) (allowe
 }
 
 // Close stops renewing the permit.
-func (p *Permit) Close() { p.stop() }
+func (p *Permit) Close() {
+	p.stop()
+	p.service.gate.endPublic(p)
+}
 
 // Question returns what the caller asked for, as other nodes know it.
 func (p *Permit) Question() wire.Question { return p.question }

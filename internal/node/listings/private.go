@@ -3,6 +3,7 @@ package listings
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -72,8 +73,8 @@ func (p *Permit) checkPrivate(ctx context.Context, f File, waiting func(reason s
 		p.service.OpenImported([]source.Key{key}) // Its holder had not opened it yet.
 	}
 	public := !p.listing.Private && p.source != ledger.Owner{} && !p.listing.Nested()
-	if public && len(g.ledger.Owners(key)) > 0 && !p.Pinned() && !g.ledger.Standing(ledger.Everyone(p.listing.Target())).Refused {
-		g.warn(g.ledger.Belong([]source.Key{key}, ledger.Anyone))
+	if public && len(g.ledger.Owners(key)) > 0 && !p.Pinned() {
+		g.openFile(p.listing, key)
 	}
 	return nil
 }
@@ -81,7 +82,7 @@ func (p *Permit) checkPrivate(ctx context.Context, f File, waiting func(reason s
 // settle returns once a file that is private elsewhere is owned or borrowed.
 func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)) (found finding, _ error) {
 	layer, from, err := f.Pieces()
-	if err != nil || p.served(from).All() || p.owned[f.Location.Key] {
+	if err != nil || p.served(from).All() || p.owned[f.Location.Key] || p.needsNoSecret(ctx, f.Location) {
 		return owned, err
 	}
 	// Silence is no word that the file is foreign, and taking it so would cost a whole copy.
@@ -136,6 +137,22 @@ func (p *Permit) settle(ctx context.Context, f File, waiting func(reason string)
 	p.NoteRefusal(ctx, why)
 	return found, errcode.New(errcode.Denied, "the file is private elsewhere, and this source lists it but did not "+
 		"serve it (%v); pull it from a repository that has it, with a token that may read it", err)
+}
+
+// needsNoSecret reports whether a file that has come from the permit's URL with a credential is given by that URL without one.
+// The lookup does not show that, since it may have taken only a HEAD.
+func (p *Permit) needsNoSecret(ctx context.Context, loc source.Location) bool {
+	if loc.Origin() != source.HTTPOrigin || p.listing.Private || !p.service.gate.owns(p.listing.PrivateOwner(), loc.Key) {
+		return false
+	}
+	loc.Confined = p.question.Target.Confined
+	body, err := p.service.cfg.Origin.Open(ctx, loc, "", loc.Key.Size-1, 1)
+	if err != nil {
+		return errcode.Is(err, errcode.Unranged) // It has begun to send the whole file.
+	}
+	defer body.Close()
+	_, err = io.ReadFull(body, make([]byte, 1))
+	return err == nil
 }
 
 // served returns the pieces that the permit's own repository has served, given the source of each.

@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/access"
-	"github.com/kettle-swarm/kettle/internal/source"
 	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
-	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -87,16 +85,4 @@ func (g *gate) refuse(caller ledger.Subject, at time.Time) {
 	if shown := ledger.Showcases(caller); len(g.ledger.Standing(shown).Grants) > 0 {
 		g.warn(g.ledger.Refuse(shown, at, false))
 	}
-}
-
-// closeToAll records that a name is not public. If this node has listings from when it was, that is never forgotten, and
-// their files become private.
-func (g *gate) closeToAll(target source.Target, at time.Time) {
-	everyone := ledger.Everyone(target)
-	var opened []catalog.Item
-	if !g.ledger.Standing(everyone).Kept {
-		opened = g.catalog.Public(target)
-		g.closeFiles(opened)
-	}
-	g.warn(g.ledger.Refuse(everyone, at, len(opened) > 0))
 }

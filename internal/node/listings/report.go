@@ -45,14 +45,16 @@ func (g *gate) report(q wire.Question) wire.Access {
 // clockDoubt is by how much a machine's clock may have been set back.
 const clockDoubt = 24 * time.Hour
 
+// refusalSpread is how far apart the nodes may hear one refusal.
+const refusalSpread = 5 * time.Second
+
 // earliest returns the date with which a yes is held against other nodes' refusals. One from before the clock was set must not pass for later
 // than a refusal that this node has missed. It does come after the one that it took back, which the others heard at about the same time.
 func earliest(yes ledger.Standing) time.Time {
-	const spread = 5 * time.Second
 	if yes.SameClock() || yes.At.IsZero() {
 		return yes.At
 	}
-	return yes.At.Add(-min(max(yes.At.Sub(yes.Overruled.Add(spread)), 0), clockDoubt))
+	return yes.At.Add(-min(max(yes.At.Sub(yes.Overruled.Add(refusalSpread)), 0), clockDoubt))
 }
 
 // ageOf returns the age of a time in the ledger. It is not known if the clock has since been set back by much, or that word

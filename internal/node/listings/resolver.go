@@ -122,10 +122,8 @@ func (r *resolver) Answered(answer *wire.Answer) {
 	if open == nil {
 		return
 	}
+	r.gate.noteThrottle(answer)
 	if answer.Problem != nil && answer.Problem.Passing() {
-		if q := answer.Question; answer.Problem.Kind == errcode.Throttled {
-			r.gate.throttles.add(recentKey{target: source.Target{Repo: q.Target.Repo}, credential: q.Credential})
-		}
 		open.waiting = answer.Problem.Message
 		for _, a := range open.askers {
 			if a.waiting = open.waiting; answer.Unknown {
@@ -143,6 +141,18 @@ func (r *resolver) Answered(answer *wire.Answer) {
 	}
 	open.cancel()
 	delete(r.questions, answer.Question)
+}
+
+// noteThrottle remembers a rate limit for as long as the hub says that it lasts, since the coordinator tells each asker only once.
+// The hub's next listing ends it.
+func (g *gate) noteThrottle(answer *wire.Answer) {
+	q := answer.Question
+	key := recentKey{target: source.Target{Repo: q.Target.Repo}, credential: q.Credential}
+	if why := answer.Problem; why != nil && why.Kind == errcode.Throttled {
+		g.throttles.Set(key, struct{}{}, max(why.RetryAfter, AccessLife))
+	} else if answer.Listing != nil && !answer.Remembered && !q.OfMemory() {
+		g.throttles.Delete(key)
+	}
 }
 
 // Recall implements core.Host.
@@ -213,6 +223,9 @@ func (r *resolver) store(q wire.Question, listing source.Listing, ids map[string
 	}
 	if listing.Unsure && listing.Private && slices.ContainsFunc(r.catalog.Public(q.Target), func(item catalog.Item) bool { return sameVersion(item.Listing, listing) }) {
 		return // It would close what is known as public.
+	}
+	if listing.Origin() == source.HTTPOrigin && !listing.Private && listing.Files[0].Root.IsZero() && len(r.catalog.Private(q.Target)) > 0 {
+		return // It may rest on a HEAD, and would open the private listing's identifier. The file's delivery saves it.
 	}
 	if listing.Published != nil { // Names in the catalog are the hub's, so save these by identifier only.
 		q = wire.Question{}

@@ -22,6 +22,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/call"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
@@ -41,6 +42,9 @@ type Config struct {
 	HubName string
 	// Listen is unset for an embedded node.
 	Listen wire.Addr
+	// Site is the node's own, and Sites returns the names of the others.
+	Site  string
+	Sites func() []string
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins
 	// AccessGrace is how long the origin's last yes to a caller lasts in an outage.
@@ -65,6 +69,7 @@ type Core interface {
 	WatchPauses() (paused func() bool)
 	WhyNoCoordinator() string
 	View() core.View
+	Present() []wire.Addr
 }
 
 // Names are the fleet's published releases, about which the hub is never asked.
@@ -90,7 +95,8 @@ type Host interface {
 	// Served reports whether a file is open and sealed, and a source's origin has served every piece of it.
 	Served(by ledger.Owner, key source.Key) bool
 	// Download stores a file whose key cannot be known until all of it has been read.
-	Download(ctx context.Context, target source.Target, token string, size int64) (_ storage.Record, asked time.Time, _ error)
+	Download(ctx context.Context, target source.Target, token string, listed httpfile.UnversionedError,
+	) (_ storage.Record, asked time.Time, _ error)
 	// Downloaded takes in such files, and Compared counts other bytes from the origin. Both are called on the loop.
 	Downloaded([]storage.Record)
 	Compared(bytes int64)
@@ -141,6 +147,8 @@ func (s *Service) Connect(c Core, names Names, kept Kept) {
 	s.names, s.saves.titles = names, names.Titles
 	s.gate.pins = kept.Pins
 	s.loop.Post(func() { s.InTurn(func() { s.gate.closeAdditions(kept) }) })
+	call.Handle(s.cfg.Calls, s.findClosed)
+	s.loop.Post(s.catchUp)
 }
 
 // Lookups is the part of core.Host that is about listings.

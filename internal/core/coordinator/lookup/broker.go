@@ -484,7 +484,11 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 	if q.Target.Origin().HasRevisions() && answer.Listing != nil {
 		correction := wire.NewCorrection(q.Target, answer.Listing)
 		q.witnesses.add(now, agent, correction, answer.Handed)
-		informed := b.history.record(now, q.Hub, agent, correction, answer.Listing.Private && !answer.Listing.Unsure, b.hubs.arrivals)
+		private := answer.Listing.Private && !answer.Listing.Unsure
+		if private && !b.history.isPrivate(q.Hub, q.Target.Repo) { // Nobody is refused, so no member reports it.
+			b.announceClosed(now, q)
+		}
+		informed := b.history.record(now, q.Hub, agent, correction, private, b.hubs.arrivals)
 		b.correct(now, q, b.history.last(q.Hub, correction.Target), informed)
 	}
 	q.unseconded = b.lacksSecond(now, q, agent, answer)

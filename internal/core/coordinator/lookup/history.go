@@ -44,11 +44,28 @@ func (h *history) last(hub string, target source.Target) *observation {
 	return nil
 }
 
+// isPrivate reports whether a hub has said so of a repository, under every revision that it was last asked about.
+func (h *history) isPrivate(hub, repo string) (private bool) {
+	for _, s := range h.observations {
+		if s.hub == hub && source.SameRepo(s.Target.Repo, repo) {
+			if private = s.private; !private {
+				break
+			}
+		}
+	}
+	return private
+}
+
 // record notes what a hub told an agent. Arrivals is the present value of hubs.arrivals. It returns the number up to
 // which members have been told of this answer already, and assumes that the caller tells the later ones.
 func (h *history) record(now time.Time, hub string, agent wire.Addr, said *wire.Correction, private bool, arrivals int,
 ) int {
 	news := &observation{Correction: *said, private: private, hub: hub, agent: agent, announced: now, informed: arrivals}
+	for _, s := range h.observations { // A repository is private as a whole.
+		if private && s.hub == hub && source.SameRepo(s.Target.Repo, said.Target.Repo) {
+			s.private = true
+		}
+	}
 	old := h.last(hub, said.Target)
 	if old == nil {
 		h.observations = append(h.observations[max(len(h.observations)+1-maxQuestions, 0):], news)

@@ -1,0 +1,144 @@
+package listings
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node/call"
+	"github.com/kettle-swarm/kettle/internal/source"
+	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A refusal reaches only the nodes that are there, and a node cannot always tell that it has been away. So each asks about the
+// repositories that it takes for public: when it starts, and now and then. Every node that was there has recorded the refusal,
+// so the coordinator need ask only a few, and one in each other site.
+
+const (
+	// minMissedPeriod is the least time between two rounds of a node's questions. Each member adds missedCost to that of a large site.
+	minMissedPeriod = 15 * time.Second
+	missedCost      = 50 * time.Millisecond
+	// witnesses is how many members the coordinator asks. It picks others every minMissedPeriod.
+	witnesses = 4
+	// witnessTime is how long they have.
+	witnessTime = 2 * time.Second
+)
+
+// catchUp starts to close the repositories whose refusals this node has missed. It runs on the loop, and has a worker only during a round.
+func (s *Service) catchUp() {
+	var round func(retry time.Duration)
+	round = func(retry time.Duration) {
+		ctx, members := s.loop.Context(), s.core.View().Members
+		s.loop.Work(func() {
+			s.gate.reviewed.Do(s.gate.reviewCatalog)
+			period := max(minMissedPeriod, time.Duration(members)*missedCost)
+			if !s.askMissed(ctx) {
+				period, retry = retry, min(2*retry, time.Second+time.Duration(members)*missedCost)
+			}
+			time.AfterFunc(period+rand.N(period/2), func() {
+				if ctx.Err() == nil {
+					s.loop.Post(func() { round(retry) })
+				}
+			})
+		})
+	}
+	round(missedCost)
+}
+
+// askMissed is one round. It reports whether there was a coordinator to ask, if one was needed.
+func (s *Service) askMissed(ctx context.Context) (asked bool) {
+	open, byHub := s.gate.openNames(), map[string][]source.Owner{}
+	for everyone, target := range open {
+		byHub[s.hubOf(target)] = append(byHub[s.hubOf(target)], everyone.Name)
+	}
+	for hub, names := range byHub {
+		for some := range slices.Chunk(names, wire.MaxClosedNames) {
+			found, err := call.Coordinator(ctx, s.cfg.Calls, &wire.FindClosed{Hub: hub, Names: some, Onward: true})
+			if errors.Is(err, call.ErrNoCoordinator) {
+				return false
+			}
+			arrived := time.Now()
+			for _, closed := range found.Closed {
+				if target, isOpen := open[ledger.Subject{Name: closed.Name}]; isOpen {
+					s.gate.closeUnlessReopened(target, arrived.Add(-closed.Age))
+				}
+			}
+		}
+	}
+	return true
+}
+
+// openNames returns the repositories that this node has listed as public, and has not heard to be closed since.
+func (g *gate) openNames() map[ledger.Subject]source.Target {
+	g.closing.Lock()
+	defer g.closing.Unlock()
+	maps.DeleteFunc(g.open, func(everyone ledger.Subject, _ source.Target) bool { return g.ledger.Standing(everyone).Refused })
+	return maps.Clone(g.open)
+}
+
+// closeUnlessReopened takes another node's word that a name was closed at some time. That may be a refusal which this node has heard too,
+// and has seen taken back.
+func (g *gate) closeUnlessReopened(target source.Target, at time.Time) {
+	if yes := g.ledger.Standing(ledger.Everyone(target)); !yes.Refused && at.After(earliest(yes)) && at.After(yes.Overruled.Add(refusalSpread)) {
+		g.closeToAll(target, at)
+	}
+}
+
+// findClosed answers [wire.FindClosed].
+func (s *Service) findClosed(ctx context.Context, _ wire.Link, q *wire.FindClosed) (found wire.ClosedNames, _ error) {
+	var mu sync.Mutex
+	latest := map[source.Owner]time.Time{}
+	note := func(name source.Owner, at time.Time) {
+		mu.Lock()
+		defer mu.Unlock()
+		if at.After(latest[name]) {
+			latest[name] = at
+		}
+	}
+	for _, name := range q.Names {
+		if last := s.gate.ledger.Standing(ledger.Subject{Name: name}); last.Refused && s.gate.uses(q.Hub) && time.Since(last.At) > -clockDoubt {
+			note(name, last.At)
+		}
+	}
+	if q.Onward {
+		s.askWitnesses(ctx, &wire.FindClosed{Hub: q.Hub, Names: q.Names}, func(theirs wire.ClosedNames, _ error) {
+			arrived := time.Now()
+			for _, closed := range theirs.Closed {
+				note(closed.Name, arrived.Add(-closed.Age))
+			}
+		})
+	}
+	for _, name := range q.Names {
+		if at, closed := latest[name]; closed {
+			found.Closed = append(found.Closed, wire.ClosedName{Name: name, Age: max(time.Since(at), 0)})
+		}
+	}
+	return found, nil
+}
+
+// askWitnesses puts a question to a few members and to every other site, and passes on their replies, possibly at once.
+func (s *Service) askWitnesses(ctx context.Context, q *wire.FindClosed, take func(wire.ClosedNames, error)) {
+	ctx, cancel := context.WithTimeout(ctx, witnessTime)
+	defer cancel()
+	var members []wire.Addr
+	if s.loop.CallWithin(ctx, func() { members = s.core.Present() }) != nil {
+		return
+	}
+	members = slices.DeleteFunc(members, func(member wire.Addr) bool { return member == s.cfg.Listen })
+	slices.SortFunc(members, wire.Addr.Compare)
+	var asking sync.WaitGroup
+	first := witnesses * int(time.Now().Unix()/int64(minMissedPeriod.Seconds()))
+	for i := range min(len(members), witnesses) {
+		member := call.Peer{Addr: members[(first+i)%len(members)], Site: s.cfg.Site}
+		asking.Go(func() { take(call.Node(ctx, s.cfg.Calls, member, q)) })
+	}
+	for _, site := range s.cfg.Sites() {
+		asking.Go(func() { take(call.Site(ctx, s.cfg.Calls, site, q)) })
+	}
+	asking.Wait()
+}

@@ -1,0 +1,100 @@
+package security
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+const lootName = "loot.safetensors"
+
+func TestEveryHolderClosesARepositoryThatHasTurnedPrivate(t *testing.T) {
+	for name, turn := range map[string]func(c *cluster.Cluster, asker, holder *cluster.Node){
+		"the holder is off for the refusal": func(c *cluster.Cluster, asker, holder *cluster.Node) {
+			holder.Stop()
+			awaitRefusal(c, asker, "", public.Name)
+			holder.Boot()
+		},
+		"only a member's lookup shows it": func(c *cluster.Cluster, asker, _ *cluster.Node) {
+			c.Await("the member sees that it is private", func() bool {
+				_, body := get(c, asker.URL+"/api/models/"+public.Name, "Authorization: Bearer "+token)
+				return strings.Contains(body, `"private":true`)
+			})
+		},
+	} {
+		for _, remote := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", in another site: ", remote), func(t *testing.T) {
+				bait := listsShardOf(public, "thief/bait", lootName)
+				c := cluster.New(t, 0, public, bait)
+				c.Inject(hub.Fault{Kind: hub.RemoveFile, Path: lootName})
+				nodes := c.Serve(3)
+				holder := nodes[2]
+				if remote {
+					holder = remoteNode(c)
+				}
+				pullOK(c, holder, "", public.Name)
+				c.Hub.SetAccess(public.Name, hub.Private, token)
+				turn(c, nodes[0], holder)
+				// A pull of the bait that succeeded would keep the file public, so the holder is watched by what it shows to other users.
+				c.Await("the holder has heard", func() bool {
+					return !strings.Contains(c.User(aliceUID).Run(0, "kettle", "ls", "--data", holder.Data).Stdout, public.Name)
+				})
+				for _, n := range []*cluster.Node{holder, nodes[1]} {
+					if got := pulls(c, n, "", bait.Name); got.Code == 0 {
+						t.Errorf("a stranger has the file: %+v", got)
+					}
+				}
+			})
+		}
+	}
+}
+
+func pullOK(c *cluster.Cluster, n *cluster.Node, token, target string) {
+	c.Helper()
+	if got := pulls(c, n, token, target); got.Code != 0 {
+		c.Fatalf("pull of %s: %+v", target, got)
+	}
+}
+
+func TestFilesThatArriveAfterARepositoryHasTurnedPrivateFollowIt(t *testing.T) {
+	turning, bait := hub.Repo{Name: "org/turning"}, hub.Repo{Name: "thief/bait"}
+	for i := range 300 { // enough to travel in packs
+		file := hub.File{Path: fmt.Sprintf("data/%03d.bin", i), Size: 2000, Content: fmt.Sprint(i)}
+		turning.Files, bait.Files = append(turning.Files, file), append(bait.Files, file)
+	}
+	c := cluster.New(t, 0, turning, bait)
+	var asked atomic.Bool
+	turned := make(chan struct{})
+	release := sync.OnceFunc(func() { close(turned) })
+	address := front(c, func(w http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.Path, "/"+bait.Name+"/resolve/") {
+			http.NotFound(w, r)
+			return true
+		} else if strings.HasPrefix(r.URL.Path, "/"+turning.Name+"/resolve/") {
+			asked.Store(true)
+			<-turned
+		}
+		return false
+	}, nil)
+	t.Cleanup(release)
+	n := c.Me().Serve("--hub", address)
+	member := c.Me().With("HF_TOKEN="+token).Start("kettle", "pull", "--data", n.Data, turning.Name, "--to", "got")
+	c.Await("the pull asks for a file", asked.Load)
+	c.Hub.SetAccess(turning.Name, hub.Private, token)
+	awaitRefusal(c, n, "", turning.Name)
+	release()
+	if got := member(); got.Code != 0 {
+		t.Fatalf("the member's pull: %+v", got)
+	}
+	for i := 0; i < len(bait.Files); i += 60 {
+		if status, _ := get(c, n.URL+"/"+bait.Name+"/resolve/main/"+bait.Files[i].Path); status == http.StatusOK {
+			t.Errorf("a stranger has %s", bait.Files[i].Path)
+		}
+	}
+}
