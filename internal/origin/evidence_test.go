@@ -140,3 +140,34 @@ func TestAMirrorNeedHaveOnlyOneOfManyQuantizations(t *testing.T) {
 		})), repo)
 	}
 }
+
+func TestAnOpenPictureProvesNoAccessToTheFilesBesideIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		closed string
+		cards  int
+	}{
+		"documents": {"questions/1.md", 1}, "weights that are named like a licence": {"license_plates.bin", 1}, "many documents": {"questions/1.md", 100},
+	} {
+		files := []string{plainFile("demo.mp4", int64(len(content))), plainFile(c.closed, int64(len(content)))}
+		for i := range c.cards {
+			files = append(files, plainFile(fmt.Sprintf("z/%03d.png", i), int64(len(content))))
+		}
+		hub := newClient(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch admitted := r.Header.Get("Authorization") == "Bearer "+token; {
+			case strings.Contains(r.URL.Path, "/revision/"):
+				fmt.Fprintf(w, `{"sha":%q,"gated":"manual"}`, commit)
+			case strings.Contains(r.URL.Path, "/tree/"):
+				fmt.Fprint(w, page(files...))
+			case !admitted && (strings.HasSuffix(r.URL.Path, c.closed) || strings.HasSuffix(r.URL.Path, "/auth-check")):
+				answer(http.StatusUnauthorized, "", "X-Error-Code", "GatedRepo")(w, r)
+			default:
+				serveContent(w, r)
+			}
+		}))
+		for _, caller := range []string{"", "hf_other", token} {
+			if l, err := hub.Lookup(t.Context(), repo, caller, nil); (err == nil && !l.Unproven()) != (caller == token) {
+				t.Errorf("with %s, the token %q gets the realm %q, %v", name, caller, l.Realm, err)
+			}
+		}
+	}
+}

@@ -1,13 +1,20 @@
 package security
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/record"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -96,5 +103,29 @@ func TestFilesThatArriveAfterARepositoryHasTurnedPrivateFollowIt(t *testing.T) {
 		if status, _ := get(c, n.URL+"/"+bait.Name+"/resolve/main/"+bait.Files[i].Path); status == http.StatusOK {
 			t.Errorf("a stranger has %s", bait.Files[i].Path)
 		}
+	}
+}
+
+// An earlier release recorded the refusal, and left open the files that came afterwards.
+func TestAStartClosesTheOpenFilesOfAClosedRepository(t *testing.T) {
+	bait := listsShardOf(public, "thief/bait", lootName)
+	c := cluster.New(t, 0, public, bait)
+	c.Inject(hub.Fault{Kind: hub.RemoveFile, Path: lootName})
+	n := c.Serve(1)[0]
+	pullOK(c, n, "", public.Name)
+	n.Stop()
+	c.Hub.SetAccess(public.Name, hub.Private, token)
+	log, err := os.OpenFile(filepath.Join(n.Data, "access"), os.O_APPEND|os.O_WRONLY, 0)
+	c.Must(err)
+	name := access.Everyone(source.Target{Repo: public.Name})
+	_, err = log.Write(record.AppendLine(nil, fmt.Sprintf("refused %x %x %s", name.Name, name.Credential, time.Now().UTC().Format(time.RFC3339Nano))))
+	c.Must(errors.Join(err, log.Close()))
+	n.Boot()
+	c.Await("no file is marked as public", func() bool {
+		open, _ := filepath.Glob(filepath.Join(n.Data, "marks", "*.public"))
+		return len(open) == 0
+	})
+	if got := pulls(c, n, "", bait.Name); got.Code == 0 {
+		t.Errorf("a stranger has the file: %+v", got)
 	}
 }

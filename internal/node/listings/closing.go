@@ -101,7 +101,7 @@ func (g *gate) closeFiles(remembered []catalog.Item, fetching []source.Listing) 
 		if l.Origin().HasRevisions() {
 			closing[ledger.Everyone(l.Target())] = true
 			closes[i] = slices.DeleteFunc(source.Keys(l.Files), func(key source.Key) bool {
-				return key.Size == 0 || i >= len(fetching) && !g.store.Has(key) || len(g.ledger.Owners(key)) > 0
+				return key.Size == 0 || i >= len(fetching) && !g.store.MayHave(key) || len(g.ledger.Owners(key)) > 0
 			})
 		}
 	}

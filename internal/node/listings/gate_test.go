@@ -7,8 +7,12 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/jellydator/ttlcache/v3"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
@@ -117,5 +121,49 @@ func TestANodeKnowsNothingOfAnotherHubsQuestions(t *testing.T) {
 	g.refused(other.Refusal(wire.RepoRefused))
 	if m := g.recall(own); m.Listing == nil || len(m.Access.Grants) != 1 {
 		t.Errorf("after a refusal by another hub, this hub's user was told %+v", m)
+	}
+}
+
+func TestARateLimitIsRememberedUntilItsPauseOrTheNextListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gate{throttles: ttlcache.New[recentKey, struct{}]()}
+		throttled := func() bool {
+			return g.throttles.Has(recentKey{target: source.Target{Repo: asked.Target.Repo}, credential: asked.Credential})
+		}
+		limit := &wire.Answer{Question: asked, Problem: &errcode.Error{Kind: errcode.Throttled, RetryAfter: 5 * time.Minute}}
+		g.noteThrottle(limit)
+		g.noteThrottle(&wire.Answer{Question: asked, Listing: &source.Listing{}, Remembered: true})
+		if time.Sleep(4 * time.Minute); !throttled() {
+			t.Error("it is forgotten during the pause")
+		}
+		if time.Sleep(2 * time.Minute); throttled() {
+			t.Error("it outlasts the pause")
+		}
+		g.noteThrottle(limit)
+		if g.noteThrottle(&wire.Answer{Question: asked, Listing: &source.Listing{}}); throttled() {
+			t.Error("it outlasts the hub's next listing")
+		}
+	})
+}
+
+func TestAnotherNodesRefusalClosesANameUnlessThisOneKnowsBetter(t *testing.T) {
+	now, everyone := time.Now(), ledger.Everyone(asked.Target)
+	for name, c := range map[string]struct {
+		refused, yes, heard time.Duration // ago
+		closes              bool
+	}{
+		"after its yes":                        {0, time.Hour, time.Minute, true},
+		"before its yes":                       {0, time.Minute, time.Hour, false},
+		"the one that it has taken back":       {time.Minute + time.Second, time.Minute, time.Minute - time.Second, false},
+		"long after the one that it took back": {2 * time.Hour, time.Hour, time.Minute, true},
+	} {
+		g := gateIn(t, t.TempDir())
+		if c.refused > 0 {
+			g.closeToAll(asked.Target, now.Add(-c.refused))
+		}
+		g.warn(g.ledger.Allow(everyone, now.Add(-c.yes)))
+		if g.closeUnlessReopened(asked.Target, now.Add(-c.heard)); g.ledger.Standing(everyone).Refused != c.closes {
+			t.Errorf("a refusal %s should close it: %t", name, c.closes)
+		}
 	}
 }

@@ -16,13 +16,14 @@ import (
 
 // A listing may be open to more callers than its files are. This file has the hub show that it serves those.
 
-// maxSubstitutes bounds the files that are tried in place of one that the hub says it lacks.
+// maxSubstitutes bounds the files that are tried in place of one that the hub says it lacks, or beside one that may be open to all.
 const maxSubstitutes = 24
 
 // judgeAccess sets who may read a listing's files, and fails if token's holder is not among them.
 func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev revision, token string) error {
+	gated := rev.Disabled || rev.Gated != nil && rev.Gated != false
 	switch {
-	case rev.Disabled || rev.Gated != nil && rev.Gated != false:
+	case gated:
 		// Anyone may list a repository that is gated, or that the hub has taken down.
 		listing.Private = true
 	case rev.Private != nil:
@@ -34,7 +35,9 @@ func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev r
 	case token != "": // It is a mirror that does not say.
 		var proven bool
 		verdict := httpclient.Probe(ctx, func() (err error) {
-			proven, err = c.proveAccess(ctx, *listing, "")
+			if proven, err = c.proveAccess(ctx, *listing, ""); proven {
+				proven, err = c.proveShowcase(ctx, *listing, "", false)
+			}
 			return err
 		})
 		if proven {
@@ -43,11 +46,47 @@ func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev r
 		listing.Private, listing.Unsure = true, verdict == httpclient.Unknown
 	}
 	proven, err := c.proveAccess(ctx, *listing, token)
+	listing.Guarded = proven && token != "" && listing.Private && listing.Showcase() && c.letsIn(ctx, listing.Repo, token)
+	if proven && !listing.Guarded {
+		proven, err = c.proveShowcase(ctx, *listing, token, gated)
+	}
 	if err == nil && !proven {
 		listing.Private, listing.Realm = true, source.UnprovenRealm(token)
 	}
-	listing.Guarded = proven && token != "" && listing.Private && listing.Showcase() && c.letsIn(ctx, listing.Repo, token)
 	return err
+}
+
+// proveShowcase follows proveAccess. In a commit of only cards and pictures any file may be open, and any other closed, so none speaks
+// for the rest. The hub must then serve each. If there are too many, a gated commit is unproven, and for another a sample will do.
+func (c *Client) proveShowcase(ctx context.Context, listing source.Listing, token string, gated bool) (proven bool, _ error) {
+	if !listing.Showcase() {
+		return true, nil
+	}
+	files := slices.DeleteFunc(slices.Clone(listing.Files), func(e source.Entry) bool { return e.Key.Size == 0 })
+	if gated && len(files) > maxSubstitutes {
+		return false, nil
+	}
+	for _, e := range sampleOf(files) {
+		if err := c.proveFile(ctx, listing.Locate(e), token); errcode.Is(err, errcode.FileNotFound) {
+			return false, nil // It may be hiding that file.
+		} else if err != nil {
+			return false, err
+		}
+		httpclient.Progress(ctx)
+	}
+	return true, nil
+}
+
+// sampleOf returns up to maxSubstitutes of some files, evenly spread.
+func sampleOf(files []source.Entry) []source.Entry {
+	if len(files) <= maxSubstitutes {
+		return files
+	}
+	sample := make([]source.Entry, maxSubstitutes)
+	for i := range sample {
+		sample[i] = files[i*(len(files)-1)/(maxSubstitutes-1)]
+	}
+	return sample
 }
 
 // letsIn reports whether the hub's own check of access passes a token, and refuses a caller with none. That it refuses such a caller
@@ -101,11 +140,7 @@ func (c *Client) proveWithout(ctx context.Context, listing source.Listing, missi
 ) (proven bool, _ error) {
 	others := slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool { return e == missing || e.Openness() > max(missing.Openness(), 1) })
 	if len(others) > maxSubstitutes { // A sample cannot show that it serves none, so then even the card counts as a lesser file.
-		sample := make([]source.Entry, maxSubstitutes)
-		for i := range sample {
-			sample[i] = others[i*(len(others)-1)/(maxSubstitutes-1)]
-		}
-		others = slices.Compact(slices.Concat(sample, files[len(files)-1:]))
+		others = slices.Compact(slices.Concat(sampleOf(others), files[len(files)-1:]))
 	}
 	for _, e := range others {
 		if err := c.proveFile(ctx, listing.Locate(e), token); !errcode.Is(err, errcode.FileNotFound) {

@@ -217,10 +217,27 @@ func TestACrowdsRefusalIsAnnouncedOnceUnlessTheOriginHasRelented(t *testing.T) {
 	}
 	s.ask(withToken, 0)
 	s.origin(withToken, private("one"), nil)
+	s.refusals = s.refusals[:1] // The rest say that the name is private.
 	s.Refused(s.now, refusal)
 	s.Refused(s.now.Add(time.Second), refusal) // The origin may have said yes in another site.
 	s.RefusedRemotely(s.now.Add(time.Second), branch.Refusal(wire.RepoRefused))
 	if len(s.refusals) != 4 || s.toldSites {
 		t.Errorf("the site was told %d times in all, and another site's refusal went back: %v", len(s.refusals), s.toldSites)
+	}
+}
+
+func TestEverySiteIsToldOnceThatANameHasTurnedPrivate(t *testing.T) {
+	s := newSite()
+	for i, step := range []struct {
+		listing *source.Listing
+		told    int
+	}{{commit("one", 1), 0}, {private("one"), 1}, {private("two"), 1}, {commit("two", 1), 1}, {private("two"), 2}} {
+		s.now = s.now.Add(2 * maxFresh)
+		s.ask(withToken, 0)
+		s.origin(withToken, step.listing, nil)
+		closed := wire.Refusal{Target: withToken.Target, Hub: withToken.Hub, Extent: wire.RepoRefused}
+		if len(s.refusals) != step.told || step.told > 0 && (s.refusals[step.told-1] != closed || !s.toldSites) {
+			t.Errorf("after answer %d, the sites have been told %+v", i, s.refusals)
+		}
 	}
 }

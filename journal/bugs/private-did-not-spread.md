@@ -1,0 +1,27 @@
+# "Private" did not spread
+
+Found by: an independent test.
+
+2027-01-10
+
+**How it showed.** A repository turned private, and a stranger still got its files under a repository that listed their digests. The files had arrived after the change, or lay on a machine that was off for the refusal,
+or on any other machine if only a member's lookup had shown the change.
+
+**Cause.** A node closed only the files that it had at that moment, once, and only when a refusal reached it.
+
+**Fix.** The gate knows the pulls that run on a public listing, and closes all their files, stored or not. The coordinator announces a listing that has turned private as it does a refusal.
+Each node asks whether its public repositories have been closed, at its start and now and then. A start also closes what is still open under a closed name.
+
+| For a node that was away | Why not |
+|---|---|
+| Repeat the announcements, as for pins | Every typing mistake is a closed name, and the nodes that heard it cannot tell which matter. |
+| Search every node's memory for each name | A rolling restart would cost names times members squared. |
+| Ask the hub about each name | Requests that no user has made, and it would close what nobody has heard refused. |
+| Ask only at a start | A node that was silent, or whose site was cut off, does not start. |
+| **Ask the coordinator, which asks four members and each site** | Chosen. Every node that was there has the record, so a few will do. |
+
+**Cost.** One small call for each node with public repositories, every 15 to 22 s, and at most 20 a second for a site. A start reads the whole catalog once, in the background.
+A node that returns serves its files until its first answer, which usually takes under a second.
+
+**Tests.** `TestEveryHolderClosesARepositoryThatHasTurnedPrivate`, `TestFilesThatArriveAfterARepositoryHasTurnedPrivateFollowIt`, `TestAStartClosesTheOpenFilesOfAClosedRepository`,
+`TestEverySiteIsToldOnceThatANameHasTurnedPrivate`, `TestAnotherNodesRefusalClosesANameUnlessThisOneKnowsBetter`. `TestACrowdsRefusalIsAnnouncedOnceUnlessTheOriginHasRelented` leaves the new announcement out of its count.
