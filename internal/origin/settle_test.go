@@ -107,8 +107,8 @@ func growing() func() ([]byte, time.Time) {
 	const step = 400 * time.Millisecond
 	began := sync.OnceValue(time.Now)
 	return func() ([]byte, time.Time) {
-		writes := time.Since(began()) / step
-		return make([]byte, 100+writes), began().Add(writes * step)
+		written := time.Since(began()).Truncate(step)
+		return make([]byte, 100+written/step), began().Add(written)
 	}
 }
 

@@ -59,13 +59,14 @@ func (h *TensorHeader) Write(p []byte) (int, error) {
 func (h *TensorHeader) Check(r Request, described http.Header, size int64) error {
 	var fault string
 	_, err := safetensors.Tensors(bytes.NewReader(h.start), size)
-	if short, isShort := errors.AsType[safetensors.ShortError](err); isShort {
+	switch short, isShort := errors.AsType[safetensors.ShortError](err); {
+	case isShort:
 		fault = "it is cut: " + short.Error()
-	} else if size <= lengthBytes {
+	case size <= lengthBytes:
 		fault = "it is too short to have a header"
-	} else if IsText(h.start) {
+	case IsText(h.start):
 		fault = "it is text, such as a notice or a Git LFS pointer"
-	} else {
+	default:
 		return nil
 	}
 	if WrittenLongAgo(described) {

@@ -232,7 +232,7 @@ func TestEverySiteIsToldOnceThatANameHasTurnedPrivate(t *testing.T) {
 		listing *source.Listing
 		told    int
 	}{{commit("one", 1), 0}, {private("one"), 1}, {private("two"), 1}, {commit("two", 1), 1}, {private("two"), 2}} {
-		s.now = s.now.Add(2 * maxFresh)
+		s.now = s.now.Add(2 * wire.MaxAnswerAge)
 		s.ask(withToken, 0)
 		s.origin(withToken, step.listing, nil)
 		closed := wire.Refusal{Target: withToken.Target, Hub: withToken.Hub, Extent: wire.RepoRefused}
