@@ -34,6 +34,14 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An offline job read an older `main`, and an online one moved `main` back](an-offline-job-read-an-old-main.md)
 - [A failed pull left an earlier marker beside two revisions](an-old-marker-stayed-beside-a-mix.md)
 - [An order followed another machine's hub](an-order-followed-another-hub.md)
+- [A growing file passed for a new version](a-growing-file-passed-for-a-new-version.md)
+- [A HEAD counted as access to a URL](a-head-counted-as-access-to-a-url.md)
+- [A plain notice was delivered as weights](a-notice-was-delivered-as-weights.md)
+- [A whole download came from the lagging mirror](a-whole-download-came-from-the-lagging-mirror.md)
+- [An expired pull gave up during any wait](an-expired-pull-gave-up-during-any-wait.md)
+- [An open picture opened a gate](an-open-picture-opened-a-gate.md)
+- ["Private" did not spread](private-did-not-spread.md)
+- [The hub's wait was passed on only once](the-hubs-wait-was-passed-on-only-once.md)
 
 ## Found after 0.2.0
 
