@@ -1,17 +1,10 @@
 """Torch tensors and numpy arrays, handled alike. Neither library is required."""
 
 import ctypes
-import os
 from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 from kettle._safetensors import TYPES
-
-BLOCK = 8 << 20
-"""How many bytes a thread copies at a time."""
-MAX_THREADS = 8
-"""More gain little, since the memory is then the limit."""
 
 _BY_TORCH_TYPE = {f"torch.{kind.torch}": name for name, kind in TYPES.items()}
 
@@ -87,6 +80,12 @@ def type_of(name: str, value: Any) -> str:
             raise ValueError(f"{name} has no memory, since it is on the meta device")
         if str(value.layout) != "torch.strided":
             raise TypeError(f"{name} is not dense, but {value.layout}")
+        if (
+            _is_plain(value)
+            and not has_memory(value)
+            and (value.is_cpu or value.is_cuda)
+        ):
+            raise ValueError(f"{name} has no memory, since its storage has been freed")
         found = _BY_TORCH_TYPE.get(str(value.dtype))
     else:
         little = value.dtype.newbyteorder("<")
@@ -98,38 +97,45 @@ def type_of(name: str, value: Any) -> str:
     return found
 
 
-def copy_all(pairs: Iterable[tuple[Any, Any]]) -> None:
-    """Copy the second of each pair into the first, and return once all are copied.
+def has_memory(value: Any) -> bool:
+    """Say whether a value's elements are where `place` says.
 
-    The two have one shape and one type. Plain memory is copied on threads of our own,
-    since numpy has none, and torchrun leaves torch only one.
+    A subclass that wraps other tensors has no memory of its own, and FSDP frees that of
+    a parameter between its uses.
     """
-    threads = min(len(os.sched_getaffinity(0)), MAX_THREADS)
-    in_use = []  # The threads have only addresses.
-    with ThreadPoolExecutor(threads) as pool:
-        for into, source in pairs:
-            if into.nbytes > BLOCK // 64 and (ends := addresses(into, source)):
-                in_use.append((into, source))
-                for at in range(0, into.nbytes, BLOCK):
-                    size = min(BLOCK, into.nbytes - at)
-                    pool.submit(ctypes.memmove, ends[0] + at, ends[1] + at, size)
-            elif is_torch(into):
-                into.detach().copy_(source.detach())
-            else:
-                into[...] = source
+    if not is_torch(value) or not value.numel():
+        return True
+    try:
+        storage = value.untyped_storage()
+        start = storage.data_ptr()
+        return bool(start) and place(value).span()[1] <= start + storage.nbytes()
+    except RuntimeError:
+        return False
 
 
-def addresses(into: Any, source: Any) -> tuple[int, int] | None:
-    """Return where two values begin, if a copy of their bytes is a copy of them."""
-    if not is_torch(into) and not into.flags.writeable:
-        return None
-    ends = _address(into), _address(source)
-    return ends if all(ends) and into.dtype == source.dtype else None
-
-
-def _address(value: Any) -> int:
+def address(value: Any) -> int:
+    """Return where a value begins, if it is one plain run of host memory, or else 0."""
     if not is_torch(value):
-        return int(value.ctypes.data) if value.flags.c_contiguous else 0
-    is_plain = type(value.data).__name__ == "Tensor" and value.is_cpu
+        is_array = hasattr(value, "ctypes")  # A scalar of numpy is none.
+        is_plain = is_array and value.flags.c_contiguous and value.dtype.isnative
+        return int(value.ctypes.data) if is_plain else 0
+    is_plain = _is_plain(value) and value.is_cpu
     is_lazy = value.is_conj() or value.is_neg()
     return value.data_ptr() if is_plain and not is_lazy and value.is_contiguous() else 0
+
+
+def _is_plain(tensor: Any) -> bool:
+    return type(tensor.data).__name__ == "Tensor"
+
+
+def same_bits(first: Any, second: Any) -> bool:
+    """Compare two values of one shape and type."""
+
+    def dense(value: Any) -> Any:
+        if is_torch(value):
+            return value.detach().cpu().resolve_conj().resolve_neg().contiguous()
+        return value.astype(value.dtype.newbyteorder("<"), order="C", copy=False)
+
+    both = dense(first), dense(second)
+    starts = [ctypes.c_void_p(place(value).address) for value in both]
+    return not ctypes.CDLL(None).memcmp(*starts, ctypes.c_size_t(first.nbytes))

@@ -7,7 +7,8 @@ from importlib import import_module
 from itertools import count
 from typing import Any
 
-from kettle._release import INDEX, open
+from kettle._release import open
+from kettle._shards import INDEX
 
 _SNAPSHOT = re.compile(r"/models--([^/]+)/snapshots/([0-9a-f]+)$")
 """Offline, an engine replaces a model's name with its folder in the hub's cache."""

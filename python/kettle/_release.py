@@ -1,23 +1,24 @@
 """Loading a release's tensors as they arrive."""
 
-import json
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from contextlib import closing
+from functools import partial
 from types import TracebackType
 from typing import Any, Literal
 
-from kettle._arrays import is_torch, place
+from kettle._arrays import framework
 from kettle._command import KettleError, flags
-from kettle._copier import Copier
-from kettle._safetensors import INVALID, Choice, Tensor, read_header
+from kettle._copier import BLOCK, Copier, copying
+from kettle._filling import Filling, Select
+from kettle._safetensors import INVALID, NOT_FOUND, Tensor, read_header
+from kettle._shards import INDEX as INDEX  # noqa: PLC0414
+from kettle._shards import Filter, Listing
 from kettle._stream import Planner, Stream, Wanted, run
 
-NOT_FOUND, CHANGED = 3, 8
-"""Exit codes of the command."""
-INDEX = "model.safetensors.index.json"
-BLOCK = 8 << 20
-"""About how much of a tensor `load_into` copies at a time."""
-
-Select = Callable[[str, tuple[int, ...]], Choice]
+CHANGED = 8
+"""An exit code of the command."""
+THREADS = 4
+"""One thread copies about 8 GB a second, and the daemon needs the other cores."""
 
 
 def open(
@@ -32,7 +33,7 @@ def open(
     The target is anything that `kettle pull` takes. Use the result in a `with` block.
     A wait of over `timeout` seconds, here or in a method, raises KettleError(5).
     """
-    return Release(target, flags(include, exclude), timeout)
+    return Release(target, Filter(include, exclude), timeout)
 
 
 class Release:
@@ -45,15 +46,19 @@ class Release:
     files: dict[str, int]
     """The size of each file, by its path."""
 
-    def __init__(self, target: str, options: list[str], timeout: float | None) -> None:
-        self._target, self._options, self._timeout = target, options, timeout
-        stream = Stream([*options, "--", target], timeout)
+    def __init__(self, target: str, filter: Filter, timeout: float | None) -> None:
+        self._target, self._timeout = target, timeout
+        self._options = flags(filter.include, filter.exclude)
+        stream = Stream([*self._options, "--", target], timeout)
         self._idle: list[Stream] = [stream]
         self._busy: list[Stream] = []
         self._closed = False
         self._sum = stream.release["sum"]
         self.version, self.tag = stream.release["version"], stream.release.get("tag")
         self.files = {file["path"]: file["size"] for file in stream.release["files"]}
+        filter.omitted = set(stream.release.get("omitted", ()))
+        self._filter = filter
+        self._shards: list[str] | None = None
 
     def __enter__(self) -> "Release":  # noqa: PYI034 (Self needs Python 3.11.)
         return self
@@ -107,75 +112,39 @@ class Release:
         The values may be torch tensors on any device, or numpy arrays. Only the tensors
         that `state` names are fetched, or the slices of them that `select` gives.
 
-        It raises KettleError(3) if the release lacks one, unless that is tied to one
-        that it has. After any error, `state` may have some old and some new values.
+        Values are cast only among F16, BF16, F32 and F64. It raises KettleError(3) if
+        the release lacks a tensor, unless that is tied to one that it has. After any
+        error, `state` may have some old and some new values.
         """
-        state = dict(state)  # The copier relies on this to keep the values alive.
-        found: set[str] = set()
-        owners: dict[object, str] = {}
-        twins: list[tuple[str, str, Any]] = []
+        filling = Filling(self._target, state, select, exact=False)
+        copying(partial(self._fill, filling), THREADS)
+        if filling.find_prefix():
+            copying(partial(self._fill, filling), THREADS)
+        filling.check_shared()
+        filling.check_complete()
 
-        def choose(name: str, shape: tuple[int, ...]) -> Choice:
-            if name not in state:
-                return None
-            found.add(name)
-            return select(name, shape) if select else ...
+    def _fill(self, filling: Filling, copier: Copier) -> None:
+        def divide(part: Tensor) -> Iterator[tuple[Any, Tensor]]:
+            filling.accept(part)
+            arrays = list(filling.destinations(part))
+            for block, rows in part.blocks(BLOCK):
+                yield (block, [array[rows] for array in arrays]), block
 
-        def divide(tensor: Tensor) -> Iterator[tuple[Any, Tensor]]:
-            into = state[tensor.name]
-            if tuple(into.shape) != tensor.shape:
-                raise ValueError(
-                    f"{tensor.name} has the shape {tensor.shape} in {self._target}, "
-                    f"and {tuple(into.shape)} in the state dict"
-                )
-            if is_torch(into):
-                if into.is_meta:
-                    raise ValueError(f"{tensor.name} has no memory; call to_empty")
-                into = into.detach()
-            owner = owners.setdefault(place(into), tensor.name)
-            if owner != tensor.name:  # Two copies into one place could give a mixture.
-                into = into.clone() if is_torch(into) else into.copy()
-                twins.append((owner, tensor.name, into))
-            if tensor.extent.size <= BLOCK:
-                yield (tensor, into), tensor
-                return
-            count = max(tensor.shape[0] * BLOCK // tensor.extent.size, 1)
-            for start in range(0, tensor.shape[0], count):
-                block = tensor.rows(start, min(start + count, tensor.shape[0]))
-                yield (block, into[start : start + count]), block
-
-        copier = Copier()
-        try:
-            for (tensor, into), buffer in self._tensors(choose, divide):
-                copier.copy(tensor, buffer, into)
+        with closing(self._tensors(filling.choose, divide)) as blocks:
+            for (block, arrays), buffer in blocks:
+                for into in arrays:
+                    if block.extent.size:
+                        copier.copy(into, block.array(buffer, framework(into)))
                 del buffer
-        finally:
-            copier.finish()
-        for owner, name, value in twins:
-            first = state[owner]
-            if not ((first == value) | (first != first) & (value != value)).all():  # noqa: PLR0124
-                raise ValueError(
-                    f"{owner} and {name} are tied in the state dict, but differ in "
-                    f"{self._target}; untie them, or leave one out"
-                )
-        loaded = {place(state[name]) for name in found}
-        absent = [
-            n
-            for n, v in state.items()
-            if not hasattr(v, "shape") or place(v) not in loaded
-        ]
-        if absent:
-            raise KettleError(
-                NOT_FOUND,
-                f"{self._target} lacks {len(absent)} of the state dict's tensors, such "
-                f"as {absent[0]}; leave those out of the dict",
-            )
+
+    def _listing(self) -> Listing:
+        return Listing(self._target, self.files, self.read, self._filter)
 
     def _tensors(
         self,
         select: Select | None,
         divide: Callable[[Tensor], Iterable[tuple[Any, Tensor]]],
-    ) -> Iterator[tuple[Any, Any]]:
+    ) -> Generator[tuple[Any, Any], None, None]:
         """Yield the label and the bytes of each part that `divide` makes of a slice."""
         homes: dict[str, str] = {}
 
@@ -196,14 +165,12 @@ class Release:
                 wanted.extents += [(label, p.extent) for label, p in divide(part)]
             return wanted
 
-        shards = choose_shards(
-            self._target, self.files, self.read, unfiltered=not self._options
-        )
-        return self._read(shards, plan)
+        self._shards = self._shards or self._listing().model()
+        return self._read(self._shards, plan)
 
     def _read(
         self, paths: Sequence[str], plan: Callable[[str, int], Planner]
-    ) -> Iterator[tuple[Any, Any]]:
+    ) -> Generator[tuple[Any, Any], None, None]:
         """Make one pass. A stream whose pass is cut short is not used again."""
         listed = list(self.files.items())
         indexes = {path: index for index, (path, _) in enumerate(listed)}
@@ -242,36 +209,3 @@ class Release:
             message = f"{self._target} has changed since it was opened; open it again"
             raise KettleError(CHANGED, message)
         return stream
-
-
-def choose_shards(
-    target: str,
-    files: Collection[str],
-    read: Callable[[str], bytes],
-    *,
-    unfiltered: bool = False,
-) -> list[str]:
-    """Return the files with the model. A repository may have other forms of it.
-
-    If `files` is unfiltered, it must have all the shards that the index names, or none.
-    """
-    shards = [path for path in files if path.endswith(".safetensors")]
-    count = len(shards)
-    series = {f"model-{n + 1:05}-of-{count:05}.safetensors" for n in range(count)}
-    if INDEX in files and set(shards) != series:  # A full series needs no index.
-        try:
-            named = set(json.loads(read(INDEX))["weight_map"].values())
-        except (ValueError, KeyError, TypeError, AttributeError) as error:
-            raise KettleError(INVALID, f"{INDEX} is not valid: {error}") from error
-        present, absent = [p for p in shards if p in named], named.difference(files)
-        if unfiltered and present and absent:
-            raise KettleError(
-                NOT_FOUND,
-                f"{target} lacks {min(map(str, absent))}, which its index names; to read "
-                f"the other shards, exclude {INDEX}",
-            )
-        shards = present or shards
-    if not shards:
-        message = f"{target} has no safetensors file; use kettle.pull"
-        raise KettleError(NOT_FOUND, message)
-    return shards

@@ -4,7 +4,7 @@ import json
 import math
 import operator
 import struct
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
 from dataclasses import dataclass
 from importlib import import_module
 from types import EllipsisType
@@ -13,8 +13,8 @@ from typing import Any, NamedTuple
 from kettle._command import KettleError
 from kettle._stream import Extent
 
-INVALID = 2
-"""The command's exit code for bad arguments, or a release that cannot be used."""
+INVALID, NOT_FOUND = 2, 3
+"""The command's exit codes for a release that cannot be used, and for what it lacks."""
 FIRST_LOOK = 64 << 10
 """Most headers are shorter."""
 MAX_HEADER = 100_000_000
@@ -100,6 +100,16 @@ class Tensor:
             extent = Extent(offset, length, stride, (stop - start) * each)
         return Tensor(self.name, self.dtype, (stop - start, *self.shape[1:]), extent)
 
+    def blocks(self, size: int) -> Iterator[tuple["Tensor", slice | EllipsisType]]:
+        """Yield runs of rows of about so many bytes, each with its place in the tensor."""
+        if self.extent.size <= size:
+            yield self, ...
+            return
+        count = max(self.shape[0] * size // self.extent.size, 1)
+        for start in range(0, self.shape[0], count):
+            stop = min(start + count, self.shape[0])
+            yield self.rows(start, stop), slice(start, stop)
+
     def within(self, file: Any, framework: str) -> Any:
         """Return a view of a whole tensor, in a buffer that has all of its file."""
         start = self.extent.offset
@@ -107,19 +117,29 @@ class Tensor:
 
     def array(self, buffer: Any, framework: str) -> Any:
         """Return a view of the tensor's bytes."""
+        if not self.extent.size:
+            return self.empty(framework)
+        library, dtype = self._type(framework)
+        return library.frombuffer(buffer, dtype=dtype).reshape(self.shape)
+
+    def empty(self, framework: str) -> Any:
+        """Return a new array in host memory, with the tensor's shape and type."""
+        library, dtype = self._type(framework)
+        if framework == "pt":
+            return library.empty(self.shape, dtype=dtype, device="cpu")
+        return library.empty(self.shape, dtype)
+
+    def _type(self, framework: str) -> tuple[Any, Any]:
         kind = TYPES[self.dtype]
         if framework == "pt":
             torch = import_module("torch")
-            dtype = getattr(torch, kind.torch)
-            if not self.extent.size:
-                return torch.empty(self.shape, dtype=dtype, device="cpu")
-            return torch.frombuffer(buffer, dtype=dtype).view(self.shape)
+            return torch, getattr(torch, kind.torch)
         if kind.numpy is None:
             raise TypeError(
                 f"{self.name} is {self.dtype}, which numpy does not have; "
-                'give framework="pt"'
+                'use torch tensors, or framework="pt"'
             )
-        return import_module("numpy").frombuffer(buffer, kind.numpy).reshape(self.shape)
+        return import_module("numpy"), kind.numpy
 
 
 def read_header(path: str, size: int) -> Generator[int, bytes, list[Tensor]]:

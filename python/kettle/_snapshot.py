@@ -8,7 +8,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from kettle import _memory
-from kettle._arrays import copy_all, framework, is_distributed
+from kettle._arrays import framework, is_distributed
+from kettle._copier import copy_all
 from kettle._layout import File
 
 MAX_SPARE = 4
