@@ -21,13 +21,18 @@ type site struct {
 	python, source, installed string
 }
 
-func newSite(t *testing.T, size int) site {
-	s := site{python: os.Getenv("HUB_PYTHON")}
-	if s.python == "" {
+func hubPython(t *testing.T) string {
+	python := os.Getenv("HUB_PYTHON")
+	if python == "" {
 		t.Skip("set HUB_PYTHON; see doc.go")
 	}
+	return python
+}
+
+func newSite(t *testing.T, size int, repos ...hub.Repo) site {
+	s := site{python: hubPython(t)}
 	model := hub.Repo{Name: "org/model", Files: []hub.File{{Path: "model.safetensors", Size: 2 << 20}}}
-	s.Cluster, s.source, s.installed = cluster.New(t, 0, model), t.TempDir(), t.TempDir()
+	s.Cluster, s.source, s.installed = cluster.New(t, 0, append(repos, model)...), t.TempDir(), t.TempDir()
 	for range size {
 		s.Me().Serve("--namespace", "team")
 	}
@@ -35,6 +40,13 @@ func newSite(t *testing.T, size int) site {
 	s.Me().Run(0, s.python, "-m", "pip", "install", "--no-index", "--no-build-isolation", "--target", s.installed, s.source)
 	s.Settle()
 	return s
+}
+
+// script returns the whole path of one of this folder's programs.
+func (s site) script(name string) string {
+	path, err := filepath.Abs(name)
+	s.Must(err)
+	return path
 }
 
 // on returns a user of one machine.
