@@ -127,6 +127,7 @@ func runJob(cmd *cobra.Command, opts runOptions, targets, command []string) erro
 		return err
 	}
 	var holds []pull.Held
+	tags := job.InheritedTags()
 	var locks []*os.File
 	defer func() {
 		for _, lock := range locks {
@@ -146,6 +147,7 @@ func runJob(cmd *cobra.Command, opts runOptions, targets, command []string) erro
 				return err
 			}
 		}
+		tags.Add(held, opts.names)
 		opts.names.Add(held.Target.Repo, held.Target.Revision, held.Listing.Commit) // It may move before the next target.
 	}
 	hubs, err := jobHubs(ctx, cmd, opts.timeout)
@@ -163,7 +165,8 @@ func runJob(cmd *cobra.Command, opts runOptions, targets, command []string) erro
 		data, _ := vfs.Abs(settings.Data) // The pulls have found it.
 		variables = append(variables, "KETTLE_DATA="+data)
 	}
-	variables = append(variables, job.StreamVariables(holds, targets, opts.stream)...)
+	variables = append(variables, tags.Variable())
+	variables = append(variables, job.StreamVariables(holds, targets, opts.request.Filter, opts.stream)...)
 	if token := opts.hub.token; token != "" && origin.Token() == "" { // The job's endpoint gives a private release only to that token.
 		variables = append(variables, "HF_TOKEN="+token)
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/job"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -26,6 +28,8 @@ type openedRelease struct {
 	// Sum is the same whenever the files are.
 	Sum   manifest.Hash `json:"sum"`
 	Files []openedFile  `json:"files"`
+	// Alone is set if the target is the address of one file, which is then wanted without the other shards of its model.
+	Alone bool `json:"alone,omitempty"`
 }
 
 type openedFile struct {
@@ -62,10 +66,19 @@ func runStream(cmd *cobra.Command, opts fetchOptions, argument string, stream *p
 	defer end(nil)
 	requests, output := make(chan local.StreamRequest, maxUnread), json.NewEncoder(cmd.OutOrStdout())
 	go func() { end(readStreamInput(cmd.InOrStdin(), requests)) }()
-	stream.Requests, stream.Answer = requests, func(r local.StreamReply) error { return output.Encode(r) }
-	stream.Opened = func(listing source.Listing, entries []source.Entry) error {
-		return output.Encode(describeRelease(listing, entries))
+	// A program that has left its loop reads no more, and waits for the command to end. So no write may outlast ctx.
+	write := func(line any) error {
+		written := make(chan error, 1)
+		go func() { written <- output.Encode(line) }()
+		select {
+		case err := <-written:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+	stream.Requests, stream.Answer = requests, func(r local.StreamReply) error { return write(r) }
+	stream.Opened = func(opened pull.Opened) error { return write(describeRelease(opened)) }
 	display := opts.newDisplay(cmd)
 	err := withPull(ctx, cmd, opts, argument, display, func(p *pull.Pull, node local.Client) error { return stream.Run(ctx, p, node) })
 	reason := display.CloseWait()
@@ -99,10 +112,14 @@ func readStreamInput(input io.Reader, requests chan<- local.StreamRequest) error
 	}
 }
 
-func describeRelease(listing source.Listing, entries []source.Entry) openedRelease {
-	release := openedRelease{Version: listing.Commit, Sum: source.Listing{Files: entries}.Sum()}
+func describeRelease(opened pull.Opened) openedRelease {
+	listing, entries := opened.Listing, opened.Files
+	release := openedRelease{Version: listing.Commit, Sum: source.Listing{Files: entries}.Sum(), Alone: opened.Alone}
 	if listing.Published != nil {
 		release.Tag = listing.Published.Tag
+	}
+	if opened.ByCommit {
+		release.Tag = cmp.Or(job.InheritedTags().Of(opened.Target, listing.Commit), release.Tag)
 	}
 	for _, e := range entries {
 		release.Files = append(release.Files, openedFile{e.Path, e.Key.Size})

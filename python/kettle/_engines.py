@@ -1,14 +1,21 @@
-"""What the plugins for vLLM and SGLang share. Each engine calls its entry point."""
+"""What the plugins for vLLM and SGLang share. Each engine calls its entry point.
+
+An engine's own code chooses the files, in an outline of the release. The plugins only
+replace the reading of those files.
+"""
 
 import os
 import re
 from collections.abc import Callable, Iterator, Sequence
 from importlib import import_module
-from itertools import count
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
-from kettle._release import open
-from kettle._shards import INDEX
+from kettle._command import KettleError
+from kettle._job import is_streamed, streams
+from kettle._release import Release, open
+from kettle._safetensors import INVALID, NOT_FOUND
 
 _SNAPSHOT = re.compile(r"/models--([^/]+)/snapshots/([0-9a-f]+)$")
 """Offline, an engine replaces a model's name with its folder in the hub's cache."""
@@ -17,8 +24,11 @@ _SNAPSHOT = re.compile(r"/models--([^/]+)/snapshots/([0-9a-f]+)$")
 def target_of(model: str, revision: str | None) -> str | None:
     """Return the target that an engine's model means, or None for any other folder."""
     if not os.path.isdir(model):
+        # The text is still the branch's name, once the hub's client has fixed a commit.
+        if getattr(revision, "_repo_id", None) in (None, model):
+            revision = getattr(revision, "resolved", revision)
         return f"{model}@{revision}" if revision and "@" not in model else model
-    for target, folder in _streams():
+    for target, folder in streams():
         if folder and os.path.realpath(folder) == os.path.realpath(model):
             return target
     if found := _SNAPSHOT.search(os.path.abspath(model)):
@@ -26,38 +36,48 @@ def target_of(model: str, revision: str | None) -> str | None:
     return None
 
 
-def is_streamed(target: str) -> bool:
-    """Say whether `kettle run --stream` was given some version of a target."""
-    name = target.partition("@")[0].lower()
-    return any(name == given.partition("@")[0].lower() for given, _ in _streams())
+def open_model(target: str, model: str, load_config: Any) -> Release:
+    """Open an engine's model. Its --ignore-patterns apply only to what it downloads."""
+    ignored = None if os.path.isdir(model) else load_config.ignore_patterns
+    return open(target, exclude=ignored or ())
 
 
-def _streams() -> Iterator[tuple[str, str | None]]:
-    for number in count(1):
-        if not (target := os.environ.get(f"KETTLE_STREAM_{number}")):
-            return
-        yield target, os.environ.get(f"KETTLE_PATH_{number}")
+def choose_files(release: Release, choose: Callable[[str], Sequence[str]]) -> list[str]:
+    """Return the files that an engine would read from a folder with the release.
+
+    `choose` is given a folder with the release's indexes, whose other files are empty.
+    """
+    listing = release._listing()
+    with TemporaryDirectory(prefix="kettle-outline-") as folder:
+        for path in release.files:
+            (file := Path(folder, path)).parent.mkdir(parents=True, exist_ok=True)
+            file.write_bytes(
+                release.read(path) if ".safetensors.index." in path else b""
+            )
+        try:
+            chosen = sorted({os.path.relpath(path, folder) for path in choose(folder)})
+        except (FileNotFoundError, RuntimeError, KeyError) as error:
+            why = str(error).replace(folder, listing.title)
+            message = f"the engine finds no whole model in {listing.title}: {why}"
+            raise KettleError(NOT_FOUND, message) from error
+    for path in chosen:
+        if not path.endswith(".safetensors") or path not in release.files:
+            raise KettleError(
+                INVALID,
+                f"the engine reads {path} of {listing.title}, and only safetensors "
+                "files can be streamed; use the engine's own loader, without --stream",
+            )
+    if not chosen:
+        raise KettleError(NOT_FOUND, f"the engine finds no weights in {listing.title}")
+    listing.check_series(chosen)
+    return chosen
 
 
 def weights(
-    target: str,
-    is_unwanted: Callable[[str], bool],
-    patterns: Sequence[str] | None = None,
-    subfolder: str | None = None,
+    release: Release, files: Sequence[str], is_unwanted: Callable[[str], bool]
 ) -> Iterator[tuple[str, Any]]:
-    """Yield the torch tensors that an engine would read from the release's folder."""
-    folder = f"{subfolder.strip('/')}/" if subfolder else ""
-    is_narrowed = folder or patterns  # If not, a missing shard is an error.
-    include = [folder + pattern for pattern in patterns or ["*"] if is_narrowed]
-    release = open(target, include=include)
-    # Subfolders hold other models, unless an index or a pattern leads to them.
-    nested = [path for path in release.files if "/" in path.removeprefix(folder)]
-    is_guided = patterns or folder + INDEX in release.files
-    if not is_guided and any(path.endswith(".safetensors") for path in nested):
-        release.close()
-        release = open(target, include=include, exclude=folder + "*/*")
-    with release:
-        yield from release.tensors(lambda n, _: None if is_unwanted(n) else ..., "pt")
+    """Yield the torch tensors of some files."""
+    return release._values(files, lambda n, _: None if is_unwanted(n) else ..., "pt")
 
 
 def register_with_vllm() -> None:
@@ -81,12 +101,4 @@ def _sglang_weights(
     target = target_of(source.model_or_path, source.revision)
     if target is None or not is_streamed(target) or options.get("resolved_source"):
         return original(loader, source, **options)
-    sglang = import_module("sglang.srt.model_loader.loader")
-    config = source.model_config
-    if config and sglang.get_row_fp8_precision(config.hf_config) in ("fp8", "nvfp4"):
-        raise ValueError(f"SGLang converts {target} from files; leave out --stream")
-    is_unused = source.is_unused_weight or (lambda name: False)
-    tensors = weights(target, is_unused, source.allow_patterns_overrides)
-    if (draft := loader.load_config.draft_model_idx) is not None:
-        return loader._filter_mtp_weights(tensors, source.prefix, draft)
-    return ((source.prefix + name, tensor) for name, tensor in tensors)
+    return import_module("kettle._sglang").stream(loader, source, target)

@@ -1,5 +1,6 @@
 """Loading a release's tensors as they arrive."""
 
+import glob
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
 from functools import partial
@@ -10,6 +11,7 @@ from kettle._arrays import framework
 from kettle._command import KettleError, flags
 from kettle._copier import BLOCK, Copier, copying
 from kettle._filling import Filling, Select
+from kettle._job import with_jobs_filter
 from kettle._safetensors import INVALID, NOT_FOUND, Tensor, read_header
 from kettle._shards import INDEX as INDEX  # noqa: PLC0414
 from kettle._shards import Filter, Listing
@@ -33,7 +35,7 @@ def open(
     The target is anything that `kettle pull` takes. Use the result in a `with` block.
     A wait of over `timeout` seconds, here or in a method, raises KettleError(5).
     """
-    return Release(target, Filter(include, exclude), timeout)
+    return Release(target, with_jobs_filter(target, include, exclude), timeout)
 
 
 class Release:
@@ -56,7 +58,8 @@ class Release:
         self._sum = stream.release["sum"]
         self.version, self.tag = stream.release["version"], stream.release.get("tag")
         self.files = {file["path"]: file["size"] for file in stream.release["files"]}
-        filter.omitted = set(stream.release.get("omitted", ()))
+        if stream.release.get("alone"):
+            filter = Filter(map(glob.escape, self.files))
         self._filter = filter
         self._shards: list[str] | None = None
 
@@ -102,9 +105,7 @@ class Release:
         """
         if framework not in ("numpy", "pt"):
             raise ValueError(f'framework is {framework!r}; give "numpy" or "pt"')
-        for tensor, buffer in self._tensors(select, lambda tensor: [(tensor, tensor)]):
-            yield tensor.name, tensor.array(buffer, framework)
-            del buffer
+        yield from self._values(self._model(), select, framework)
 
     def load_into(self, state: Mapping[str, Any], select: Select | None = None) -> None:
         """Copy tensors into those of a state dict, in place and as they arrive.
@@ -130,7 +131,7 @@ class Release:
             for block, rows in part.blocks(BLOCK):
                 yield (block, [array[rows] for array in arrays]), block
 
-        with closing(self._tensors(filling.choose, divide)) as blocks:
+        with closing(self._tensors(self._model(), filling.choose, divide)) as blocks:
             for (block, arrays), buffer in blocks:
                 for into in arrays:
                     if block.extent.size:
@@ -140,8 +141,30 @@ class Release:
     def _listing(self) -> Listing:
         return Listing(self._target, self.files, self.read, self._filter)
 
+    def _model(self) -> list[str]:
+        self._shards = self._shards or self._listing().model()
+        return self._shards
+
+    def _headers(self, paths: Sequence[str]) -> list[Tensor]:
+        found: list[Tensor] = []
+
+        def plan(path: str, size: int) -> Planner:
+            found.extend((yield from read_header(path, size)))
+            return Wanted([], whole=False)
+
+        list(self._read(paths, plan))
+        return found
+
+    def _values(
+        self, paths: Sequence[str], select: Select | None, framework: str
+    ) -> Iterator[tuple[str, Any]]:
+        for tensor, buffer in self._tensors(paths, select, lambda t: [(t, t)]):
+            yield tensor.name, tensor.array(buffer, framework)
+            del buffer
+
     def _tensors(
         self,
+        paths: Sequence[str],
         select: Select | None,
         divide: Callable[[Tensor], Iterable[tuple[Any, Tensor]]],
     ) -> Generator[tuple[Any, Any], None, None]:
@@ -165,8 +188,7 @@ class Release:
                 wanted.extents += [(label, p.extent) for label, p in divide(part)]
             return wanted
 
-        self._shards = self._shards or self._listing().model()
-        return self._read(self._shards, plan)
+        return self._read(paths, plan)
 
     def _read(
         self, paths: Sequence[str], plan: Callable[[str, int], Planner]

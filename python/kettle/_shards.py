@@ -27,15 +27,12 @@ class Filter:
     ) -> None:
         self.include = [include] if isinstance(include, str) else list(include)
         self.exclude = [exclude] if isinstance(exclude, str) else list(exclude)
-        self.omitted: Collection[str] = ()
-        """Shards that exist, and that the target's own path leaves out."""
 
     def leaves_out(self, path: str) -> bool:
         def matches(patterns: list[str]) -> bool:
             return any(fnmatchcase(path, p + "*" * p.endswith("/")) for p in patterns)
 
-        is_included = matches(self.include or ["*"]) and not matches(self.exclude)
-        return path in self.omitted or not is_included
+        return matches(self.exclude) or not matches(self.include or ["*"])
 
 
 @dataclass

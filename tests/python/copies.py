@@ -162,7 +162,9 @@ class Faults(unittest.TestCase):
     def test_an_interrupt_at_any_line_leaves_no_copy_running(self) -> None:
         def interrupt(line: int) -> bool:
             """Say whether the copy has so many lines."""
-            lines, entered, left = itertools.count(), [], []
+            lines = itertools.count()
+            entered: list[bool] = []
+            left: list[bool] = []
 
             def job(start: int, length: int) -> None:
                 if threading.current_thread() is not threading.main_thread():

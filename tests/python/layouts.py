@@ -36,8 +36,8 @@ class Layout(NamedTuple):
     """For `open` and `updates`."""
     source: Mapping[str, Any] = {}
     """What an engine's model asks of its loader."""
-    refusing: tuple[str, ...] = ()
-    """The engines whose plugins refuse it, although their own loaders do not."""
+    refused: bool = False
+    """Whether the plugins refuse it, although the engines' own loaders do not."""
 
 
 CONFIG: Files = {"config.json": {}}
@@ -47,7 +47,6 @@ SHARDS: Files = {**CONFIG, FIRST: "a", SECOND: "b", INDEX: index(a=FIRST, b=SECO
 HALF = {path: content for path, content in SHARDS.items() if path != SECOND}
 MISTRAL: Files = {"params.json": {}, "consolidated.safetensors": "m"}
 STAGES = [f"shard-0000{n}-model-0000{n}-of-00002.safetensors" for n in (1, 2)]
-ENGINES = "vllm", "sglang"
 LACK = f"lacks {SECOND}"
 
 LAYOUTS = {
@@ -58,7 +57,7 @@ LAYOUTS = {
     "own-names": Layout({SINGLE: "a", "x.safetensors": "b"}, [SINGLE, "x.safetensors"]),
     "half": Layout(HALF, LACK),
     "half-filtered": Layout(HALF, LACK, {"exclude": "*.bin"}),
-    "half-no-index": Layout({**CONFIG, FIRST: "a"}, LACK, refusing=ENGINES),
+    "half-no-index": Layout({**CONFIG, FIRST: "a"}, LACK, refused=True),
     "half-only-shards": Layout(HALF, LACK, {"include": "*.safetensors"}),
     "one-shard-chosen": Layout(SHARDS, [FIRST], {"exclude": SECOND}),
     "only-an-adapter": Layout(
@@ -69,11 +68,9 @@ LAYOUTS = {
     "old-shards-excluded": Layout({**SHARDS, **ONE}, [SINGLE], {"exclude": INDEX}),
     "old-index": Layout({**ONE, INDEX: SHARDS[INDEX]}, [SINGLE]),
     "broken-index": Layout({**SHARDS, INDEX: {}}, "not valid"),
-    "variant": Layout(
-        {**ONE, "model.fp16.safetensors": "a"}, [SINGLE], refusing=ENGINES
-    ),
+    "variant": Layout({**ONE, "model.fp16.safetensors": "a"}, [SINGLE], refused=True),
     "twice": Layout(
-        {"x.safetensors": "a", "y.safetensors": "a"}, "a tensor a", refusing=ENGINES
+        {"x.safetensors": "a", "y.safetensors": "a"}, "a tensor a", refused=True
     ),
     "stated": Layout(
         {
@@ -89,7 +86,7 @@ LAYOUTS = {
     ),
     "mistral": Layout({**SHARDS, **MISTRAL}, BOTH),
     "mistral-single": Layout({**ONE, **MISTRAL}, [SINGLE]),
-    "mistral-only": Layout(MISTRAL, ["consolidated.safetensors"], refusing=("sglang",)),
+    "mistral-only": Layout(MISTRAL, ["consolidated.safetensors"]),
     "draft": Layout({**SHARDS, "mtp.safetensors": "mtp"}, BOTH),
     "trie-head": Layout({**ONE, "trie_output_head.safetensors": "t"}, [SINGLE]),
     "original": Layout(

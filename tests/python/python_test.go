@@ -56,6 +56,15 @@ func (s site) on(machine int) cluster.User {
 		"PYTHONPATH="+s.installed, "OMP_NUM_THREADS=1", "GLOO_SOCKET_IFNAME=lo", "PET_LOCAL_ADDR=127.0.0.1")
 }
 
+// exampleModel returns a folder with the model that doc.go describes.
+func (s site) exampleModel() string {
+	model := s.TempDir()
+	save := exec.CommandContext(s.Context(), s.python, append([]string{"-B", "model.py", model}, strings.Fields(os.Getenv("EXAMPLE_MODEL"))...)...)
+	save.Env, save.Stderr = append(os.Environ(), "HF_HOME="+s.TempDir()), s.Output()
+	s.Must(save.Run())
+	return model
+}
+
 func TestEachFunctionOfThePackage(t *testing.T) {
 	s := newSite(t, 2)
 	script, err := filepath.Abs("calls.py")
@@ -74,10 +83,8 @@ func TestAWatchLoopIsNeverMisled(t *testing.T) {
 }
 
 func TestTwoWorkersLoadWhatTwoRanksHaveTrained(t *testing.T) {
-	s, model := newSite(t, 3), t.TempDir()
-	save := exec.CommandContext(t.Context(), s.python, append([]string{"-B", "model.py", model}, strings.Fields(os.Getenv("EXAMPLE_MODEL"))...)...)
-	save.Env, save.Stderr = append(os.Environ(), "HF_HOME="+t.TempDir()), t.Output()
-	s.Must(save.Run())
+	s := newSite(t, 3)
+	model := s.exampleModel()
 	var outputs []string
 	for machine := 1; machine <= 2; machine++ {
 		output, err := os.Create(filepath.Join(t.TempDir(), "output"))

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import kettle
 import numpy as np
-from kettle import _engines
+from kettle import _engines, _job
 
 held = Path(os.environ["KETTLE_PATH"])
 assert [path.name for path in held.iterdir()] == ["config.json"]
@@ -20,8 +20,7 @@ for number, name in enumerate(["team/job", "team/bare"], 1):
 [snapshot] = Path(os.environ["HF_HUB_CACHE"]).glob("models--team--job/snapshots/*")
 for model in "team/job", str(held), str(snapshot):
     target = _engines.target_of(model, None)
-    assert target and _engines.is_streamed(target), model
-    tensors = dict(_engines.weights(target, lambda name: name == "unused"))
-    assert list(tensors) == ["w"] and tensors["w"].all(), model
-assert _engines.target_of(".", None) is None and not _engines.is_streamed("team/other")
-assert len(dict(_engines.weights("team/job", lambda _: False, subfolder="part"))) == 2
+    assert target and _job.is_streamed(target), model
+    with kettle.open(target) as release:
+        assert dict(release.tensors())["w"].all(), model
+assert _engines.target_of(".", None) is None and not _job.is_streamed("team/other")

@@ -1,8 +1,6 @@
 package python
 
 import (
-	"bytes"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,23 +8,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
-
-// repository returns a repository with the files of a folder.
-func repository(t *testing.T, name, folder string) hub.Repo {
-	repo := hub.Repo{Name: name}
-	err := fs.WalkDir(os.DirFS(folder), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		data, err := os.ReadFile(filepath.Join(folder, path))
-		repo.Files = append(repo.Files, hub.File{Path: path, Size: int64(len(data)), Data: bytes.NewReader(data)})
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return repo
-}
 
 // oddLayouts writes the table of layouts.py into a folder, and returns that with a repository for each row.
 func oddLayouts(t *testing.T) (folder string, repos []hub.Repo) {
@@ -41,7 +22,11 @@ func oddLayouts(t *testing.T) (folder string, repos []hub.Repo) {
 		t.Fatal(err)
 	}
 	for _, name := range names {
-		repos = append(repos, repository(t, "odd/"+name.Name(), filepath.Join(folder, name.Name())))
+		repo, err := hub.ReadRepo("odd/"+name.Name(), os.DirFS(filepath.Join(folder, name.Name())))
+		if err != nil {
+			t.Fatal(err)
+		}
+		repos = append(repos, repo)
 	}
 	return folder, repos
 }
@@ -55,4 +40,9 @@ func TestEachOddLayoutGivesItsModelOrAnError(t *testing.T) {
 func TestAStateDictIsFilledOrTheCallFails(t *testing.T) {
 	s := newSite(t, 2)
 	s.on(0).Run(0, s.python, "-W", "error", s.script("copies.py"))
+}
+
+func TestAJobKeepsTheTagAndTheFilesThatItWasGiven(t *testing.T) {
+	s := newSite(t, 2)
+	s.on(0).Run(0, s.python, "-W", "error", s.script("jobs.py"))
 }

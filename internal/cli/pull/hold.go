@@ -25,6 +25,8 @@ type Held struct {
 	Layers map[source.Key][]manifest.Hash
 	// Token is the one with which the listing was looked up.
 	Token string
+	// Path is as in [source.Address].
+	Path string
 }
 
 // Held describes the hold once Run has succeeded.
@@ -51,7 +53,7 @@ func (p *Pull) hold(remote *local.Pull) error {
 		p.record(&s, File{Path: s.Entry.Path, Size: s.Entry.Key.Size, ID: s.ID})
 		return nil
 	})
-	p.held = Held{held.Folder, held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files, layers, p.request.Token}
+	p.held = Held{held.Folder, held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files, layers, p.request.Token, p.request.Path}
 	if p.request.Hold.Mounted {
 		p.held.Source = hold.MountSource(held.Folder)
 	}

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"os"
@@ -24,19 +25,35 @@ type Stream struct {
 	Commit string
 	// Requests come from the program.
 	Requests <-chan local.StreamRequest
-	// Opened is called once, with the files that the requests count. Answer gives the program a reply.
-	Opened func(source.Listing, []source.Entry) error
+	// Opened is called once. Answer gives the program a reply.
+	Opened func(Opened) error
 	Answer func(local.StreamReply) error
 
+	// opened is what the program has been told. It outlasts the Pull, which a retry in another data folder replaces.
+	opened *Opened
 	// begun is set once a request has come.
 	begun bool
 	// order has the open files, as they were opened.
 	order []int
 	files map[int]*streamedFile
+	// unclosed has the files that the program has closed, and that the present node is to close once they are ready.
+	unclosed map[int]bool
 	// roots has that of every file which has ever been ready. A node that gave another could mix two files.
 	roots map[int]manifest.Hash
 	// reads has the file of each read that has not been answered, by the read's ID.
 	reads map[int64]*streamedFile
+}
+
+// Opened is the version that a stream keeps to its end.
+type Opened struct {
+	Target  source.Target
+	Listing source.Listing
+	// Files are those that the requests count.
+	Files []source.Entry
+	// ByCommit is set if a commit was looked up in place of the target's revision. The listing then has the latest of its tags.
+	ByCommit bool
+	// Alone is set if the target is the address of one file.
+	Alone bool
 }
 
 // streamedFile is what the program has asked of an open file.
@@ -72,6 +89,7 @@ func (s *Stream) Run(ctx context.Context, p *Pull, node local.Client) error {
 		s.begun, s.files, s.roots, s.reads = true, map[int]*streamedFile{}, map[int]manifest.Hash{}, map[int64]*streamedFile{}
 	}
 	remote.Stream(want, s.Memory)
+	s.unclosed = map[int]bool{}
 	for _, f := range s.files {
 		f.ready = false
 	}
@@ -96,7 +114,7 @@ func (s *Stream) Run(ctx context.Context, p *Pull, node local.Client) error {
 			err = s.pass(remote, request)
 		case reply := <-replies:
 			p.observer.Waiting("")
-			err = s.hear(remote, p.plan.Files, reply)
+			err = s.hear(remote, reply)
 		case err = <-ended:
 		}
 	}
@@ -108,8 +126,14 @@ func (s *Stream) resolve(ctx context.Context, p *Pull, node local.Client) (_ *lo
 	if s.Commit != "" && p.request.Target.Origin().HasRevisions() {
 		p.request.Commit = s.Commit
 	}
+	if s.opened != nil {
+		s.plan(p)
+	}
 	remote, err := p.resolve(ctx, node)
-	if err != nil {
+	if err != nil && p.isDropped(err) {
+		return nil, nil, errcode.New(errcode.Changed, "%s meant commit %s, which has since been unpublished or dropped; "+
+			"open it again, and inside `kettle run` use the held folder or start the job again", p.request.Target, cmp.Or(p.plan.Commit, p.request.Commit))
+	} else if err != nil {
 		return nil, nil, err
 	}
 	listing := remote.Listing
@@ -121,18 +145,17 @@ func (s *Stream) resolve(ctx context.Context, p *Pull, node local.Client) (_ *lo
 	case err != nil:
 	case !p.request.SHA256.IsZero() && (files[0].Key.Kind != source.SHA256 || files[0].Key.Digest != p.request.SHA256):
 		err = errcode.New(errcode.Corrupt, "%s is not listed with the digest that its address states; use `kettle pull`", files[0].Path)
-	case p.plan.Files == nil:
-		if p.plan.Files = files; listing.Origin().HasRevisions() {
-			p.plan.Commit = listing.Commit
-		}
+	case s.opened == nil:
+		s.opened = &Opened{p.request.Target, listing, files, p.request.Commit != "", p.request.namesFile()}
+		s.plan(p)
 		if remote.Remembered {
 			p.observer.Note(RememberedNote(p.request.Target, p.plan.Commit))
 		}
 		if note := PublishedNote(p.request.Target, listing.Published); note != "" && p.request.Commit == "" {
 			p.observer.Note(note)
 		}
-		err = s.Opened(listing, files)
-	case !slices.EqualFunc(files, p.plan.Files, same):
+		err = s.Opened(*s.opened)
+	case !slices.EqualFunc(files, s.opened.Files, same):
 		err = errcode.New(errcode.Changed, "%s has changed since it was opened; open it again", p.request.Target)
 	}
 	if err != nil {
@@ -147,14 +170,25 @@ func (s *Stream) resolve(ctx context.Context, p *Pull, node local.Client) (_ *lo
 	return remote, want, nil
 }
 
+// plan has a pull look up the version that was opened, whatever its target means by now.
+func (s *Stream) plan(p *Pull) {
+	if p.plan.Files = s.opened.Files; s.opened.Listing.Origin().HasRevisions() {
+		p.plan.Commit = s.opened.Listing.Commit
+	}
+}
+
 var errNotOpen = errcode.New(errcode.Invalid, "the stream names a file that is not open")
 
 // pass notes a request, and sends the node what it says of files that are ready.
 func (s *Stream) pass(remote *local.Pull, r local.StreamRequest) error {
+	var now local.StreamRequest
 	for _, index := range r.Open {
+		if !s.unclosed[index] {
+			now.Open = append(now.Open, index)
+		}
+		delete(s.unclosed, index)
 		s.order, s.files[index] = append(s.order, index), &streamedFile{read: map[local.Extent]int{}, reads: map[int64]local.Read{}}
 	}
-	now := local.StreamRequest{Open: r.Open}
 	var unknown bool
 	note := func(index int, change func(*streamedFile)) (ready bool) {
 		f := s.files[index]
@@ -178,9 +212,11 @@ func (s *Stream) pass(remote *local.Pull, r local.StreamRequest) error {
 			now.Read = append(now.Read, read)
 		}
 	}
-	for _, index := range r.Close { // A file that is not ready is closed once it is.
+	for _, index := range r.Close {
 		if note(index, func(*streamedFile) { delete(s.files, index) }) {
 			now.Close = append(now.Close, index)
+		} else {
+			s.unclosed[index] = true
 		}
 		s.order = slices.DeleteFunc(s.order, func(other int) bool { return other == index })
 	}
@@ -205,7 +241,7 @@ func ask(remote *local.Pull, r local.StreamRequest) {
 }
 
 // hear notes a reply, and passes it on unless the program has had it from an earlier node.
-func (s *Stream) hear(remote *local.Pull, entries []source.Entry, r local.StreamReply) error {
+func (s *Stream) hear(remote *local.Pull, r local.StreamReply) error {
 	for _, id := range r.Done {
 		f := s.reads[id]
 		if f == nil {
@@ -223,11 +259,12 @@ func (s *Stream) hear(remote *local.Pull, entries []source.Entry, r local.Stream
 	}
 	index, f := *r.Ready, s.files[*r.Ready]
 	if f == nil {
+		delete(s.unclosed, index)
 		remote.Ask(local.StreamRequest{Close: []int{index}})
 		return nil
 	}
 	if root, known := s.roots[index]; known && root != r.Root {
-		return errcode.New(errcode.Corrupt, "%s has been given with two different contents; look for a faulty node", entries[index].Path)
+		return errcode.New(errcode.Corrupt, "%s has been given with two different contents; look for a faulty node", s.opened.Files[index].Path)
 	}
 	s.roots[index], f.ready = r.Root, true
 	if f.announced {
