@@ -7,6 +7,8 @@ import ctypes
 import errno
 import mmap
 import os
+import weakref
+from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -15,7 +17,7 @@ from typing import Any, NamedTuple
 
 from kettle._arrays import address, framework
 from kettle._command import KettleError
-from kettle._copier import Copier, copying
+from kettle._copier import MIN_SHARED, Copier, copying
 from kettle._safetensors import Choice, Tensor, read_header
 
 DISK = 7
@@ -53,6 +55,8 @@ class Reader:
     def __init__(self, title: str) -> None:
         self._title = title
         self._stage: Any = b""
+        self._given: deque[tuple[mmap.mmap, weakref.ref[Any]]] = deque(maxlen=8)
+        """The memory of the latest values, each with the buffer that its value keeps."""
 
     @contextmanager
     def errors(self) -> Iterator[None]:
@@ -62,6 +66,27 @@ class Reader:
             if error.errno is None:  # It is a signal handler's, such as a TimeoutError.
                 raise
             raise KettleError(DISK, f"cannot read {self._title}: {error}") from error
+
+    def value(self, chosen: Slice, kind: str) -> Any:
+        """Return a slice in memory of its own, which is used again once it is dropped.
+
+        Touching a page for the first time costs several times as much as filling it.
+        """
+        size = chosen.part.extent.size
+        if size < MIN_SHARED:
+            value = chosen.part.empty(kind)
+        else:
+            for memory, user in self._given:
+                if user() is None and size <= len(memory) <= 2 * size:
+                    self._given.remove((memory, user))
+                    break
+            else:
+                memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+            buffer = (ctypes.c_char * size).from_buffer(memory)
+            self._given.append((memory, weakref.ref(buffer)))
+            value = chosen.part.array(buffer, kind)
+        copying(partial(self.read, chosen, value))
+        return value
 
     def read(self, chosen: Slice, into: Any, copier: Copier) -> None:
         """Begin to read a slice into an array of its shape and type."""

@@ -3,7 +3,6 @@
 import os
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import closing
-from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
@@ -73,10 +72,7 @@ class Update:
             if choice is not None:
                 self._check_open()
                 chosen = Slice(path, tensor, choice, tensor.cut(choice))
-                value = chosen.part.empty(framework)
-                copying(partial(reader.read, chosen, value))
-                yield tensor.name, value
-                del value
+                yield tensor.name, reader.value(chosen, framework)
 
     def apply(self, state: Mapping[str, Any], select: Select | None = None) -> None:
         """Give every tensor of a state dict exactly this step's bits, in place.

@@ -134,6 +134,15 @@ class Filling(unittest.TestCase):
                 with self.assertRaisesRegex(ValueError, "are tied"):
                     load({"a": frozen, "c": frozen}, lambda *_, c=choice: c)
 
+    def test_a_value_of_an_update_lasts_while_any_view_of_it_does(self) -> None:
+        name = publish({str(n): torch.full((1 << 17,), n) for n in range(20)})
+        with update_of(name) as update:
+            kinds: Any = "numpy", "pt"
+            for kind in kinds:
+                values = update.tensors(framework=kind)
+                kept = {int(n): value[9:] for n, value in values if int(n) % 3 == 0}
+                self.assertTrue(all((view == n).all() for n, view in kept.items()))
+
 
 class Faults(unittest.TestCase):
     def test_a_disk_error_is_raised(self) -> None:
