@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -165,8 +166,7 @@ func runJob(cmd *cobra.Command, opts runOptions, targets, command []string) erro
 		data, _ := vfs.Abs(settings.Data) // The pulls have found it.
 		variables = append(variables, "KETTLE_DATA="+data)
 	}
-	variables = append(variables, tags.Variable())
-	variables = append(variables, job.StreamVariables(holds, targets, opts.request.Filter, opts.stream)...)
+	variables = slices.Concat(variables, job.StreamVariables(holds, targets, opts.request.Filter, opts.stream), []string{tags.Variable()})
 	if token := opts.hub.token; token != "" && origin.Token() == "" { // The job's endpoint gives a private release only to that token.
 		variables = append(variables, "HF_TOKEN="+token)
 	}
