@@ -42,6 +42,15 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An open picture opened a gate](an-open-picture-opened-a-gate.md)
 - ["Private" did not spread](private-did-not-spread.md)
 - [The hub's wait was passed on only once](the-hubs-wait-was-passed-on-only-once.md)
+- [A copy that outlived its call](a-copy-that-outlived-its-call.md)
+- [A disk error killed the worker](a-disk-error-killed-the-worker.md)
+- [A job that forgot its target](a-job-that-forgot-its-target.md)
+- [A state dict that was not filled](a-state-dict-that-was-not-filled.md)
+- [A stream that changed its commit](a-stream-that-changed-its-commit.md)
+- [A streamed folder that misled vLLM](a-streamed-folder-that-misled-vllm.md)
+- [An update that kept old matrices](an-update-that-kept-old-matrices.md)
+- [Half a model, or its old form](half-a-model-or-its-old-form.md)
+- [Plugins that chose other files](plugins-that-chose-other-files.md)
 
 ## Found after 0.2.0
 
