@@ -280,6 +280,12 @@ func (n namesHost) Held(files []source.Entry) (bytes int64) {
 // Has implements names.Host.
 func (n namesHost) Has(files []source.Entry) bool { return keptStore(n).Has(files) }
 
+// Empty implements names.Host.
+func (n namesHost) Empty() bool {
+	files, _ := n.store.Size()
+	return files == 0
+}
+
 // Files implements names.Host.
 func (n namesHost) Files(b wire.Binding) []source.Entry {
 	if files := n.CatalogFiles(b); files != nil {

@@ -229,7 +229,7 @@ type PlaceCopy struct {
 	Hints  PlaceHints `cbor:"4,keyasint,omitzero"`
 }
 
-// PlaceHints say which machines would have a new release soonest. They only choose among machines that are equally safe.
+// PlaceHints say which machines would have a new release soonest. Apart from Handover, they only choose among machines that are equally safe.
 type PlaceHints struct {
 	// Slow have lately been slower than another machine, and Begun are taking the files already.
 	Slow  []Addr `cbor:"1,keyasint,omitempty"`
@@ -240,6 +240,8 @@ type PlaceHints struct {
 	// Share is set, in place of those, for a share of a release with a name. The shares of one name take turns at the machines.
 	Share int    `cbor:"5,keyasint,omitzero"`
 	Name  string `cbor:"6,keyasint,omitzero"`
+	// Handover is set for a drain, which takes no spot machine while the fleet has a lasting one.
+	Handover bool `cbor:"7,keyasint,omitzero"`
 }
 
 func (*PlaceCopy) returns(PlaceReply) {}
@@ -268,6 +270,8 @@ func (r *PlaceReply) valid() bool {
 // FindKeepers asks a coordinator which lasting machines have promised a whole copy of the binding with a key, or of one of its shares.
 type FindKeepers struct {
 	Key uint64 `cbor:"1,keyasint"`
+	// Unkept, in place of Key, asks which releases and shares have no such machine.
+	Unkept bool `cbor:"2,keyasint,omitzero"`
 }
 
 func (*FindKeepers) returns(KeeperList) {}
@@ -275,6 +279,8 @@ func (*FindKeepers) returns(KeeperList) {}
 // KeeperList answers a FindKeepers. It has a keeper once for each such copy, which is the only one in its Copies.
 type KeeperList struct {
 	Keepers []Keeper `cbor:"1,keyasint,omitempty"`
+	// Unkept has the keys that FindKeepers.Unkept asks for, in order.
+	Unkept []uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 func (r *KeeperList) valid() bool { return all(r.Keepers, Keeper.valid) }

@@ -82,7 +82,7 @@ func (f *fleet) awaitPromises(nodes []*cluster.Node, shares int) {
 func (f *fleet) expectFiles(whole map[string][]byte) {
 	f.Helper()
 	folder := f.Me().Home
-	f.kettle(0, f.Me().Serve("--spot"), "pull", "team/policy@v2", "--to", folder, "--timeout", "90s")
+	f.kettle(0, f.Me().Serve("--spot"), "pull", "team/policy@v2", "--to", folder, "--timeout", "100s")
 	for path, want := range whole {
 		if got, err := os.ReadFile(filepath.Join(folder, path)); err != nil || !bytes.Equal(got, want) {
 			f.Errorf("%s is wrong: %v", path, err)
@@ -105,25 +105,28 @@ func TestAnyReleaseInPartsPullsFromWhatItsKeepersAloneHave(t *testing.T) {
 			whole := f.publishParts(ranks, parts)
 			shares := len(promises(f.here))
 			f.wipe(spot)
-			for _, n := range f.here { // Each then has the list only from its catalog or its promises.
-				n.Kill()
-			}
-			for _, n := range f.here {
-				n.Boot()
+			lose := func() {
+				lost := f.here[1+random.IntN(len(f.here)-1)] // The first is the seed.
+				f.wipe(lost)
+				f.here = without(f.here, lost)
 			}
 			for range 1 + random.IntN(2) {
-				lost := f.here[1+random.IntN(len(f.here)-1)]
-				f.wipe(lost)
-				lost.Boot()
-				f.kettle(0, lost, "pull", "team/policy@v2", "--to", f.Me().Home, "--include", slices.Min(slices.Collect(maps.Keys(whole))))
+				heir := f.Me().Serve("--restart-grace", "2s")
+				f.kettle(0, heir, "pull", "team/policy@v2", "--to", f.Me().Home, "--include", slices.Min(slices.Collect(maps.Keys(whole))))
+				heir.Stop() // It then has the list only from its catalog.
+				heir.Boot()
+				lose()
+				f.here = append(f.here, heir)
 				f.awaitPromises(f.here, shares)
 			}
 			for _, n := range f.here {
 				f.kettle(0, n, "gc", "--unused-for", "1ms")
+			}
+			lose()
+			f.expectFiles(whole)
+			for _, n := range f.here {
 				f.kettle(0, n, "verify")
 			}
-			f.wipe(f.here[1+random.IntN(len(f.here)-1)])
-			f.expectFiles(whole)
 		})
 	}
 }

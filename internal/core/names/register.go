@@ -83,10 +83,21 @@ func (r *Replica) chooseVoters(voters []wire.Voter) []wire.Voter {
 		}
 		chosen = spread(append(fit, away...), most)
 	}
-	if len(chosen) == 0 { // Every machine is drained, and the last must keep the table.
-		return []wire.Voter{r.cfg.Self}
+	if len(chosen) == 0 {
+		return []wire.Voter{r.lastVoter(voters)}
 	}
 	return chosen
+}
+
+// lastVoter returns the machine that keeps the table once every machine is drained. It is one that still votes, since the drain of
+// any other may have ended, and its disk be wiped.
+func (r *Replica) lastVoter(voters []wire.Voter) wire.Voter {
+	for _, p := range r.machines() {
+		if r.present(p) && seatOf(voters, p.follow.Standing.Self) >= 0 {
+			return p.follow.Standing.Self
+		}
+	}
+	return r.cfg.Self
 }
 
 // candidates returns the machines that are fit to vote, and the absent voters that have not been given up. A voter that has only just

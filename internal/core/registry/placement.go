@@ -62,11 +62,6 @@ func NewCopyIndex(nodes []wire.Keeper) *CopyIndex {
 	return c
 }
 
-// PassOverMakeshifts keeps such machines from being chosen. The copies that they have still count.
-func (c *CopyIndex) PassOverMakeshifts() {
-	c.nodes = slices.DeleteFunc(c.nodes, func(node wire.Keeper) bool { return node.Makeshift })
-}
-
 // Note adds a copy to the index.
 func (c *CopyIndex) Note(key uint64, node wire.Keeper, state wire.CopyState) {
 	node.Copies = nil
@@ -93,6 +88,11 @@ func (c *CopyIndex) Having(key uint64, states ...wire.CopyState) (nodes []wire.K
 	return nodes
 }
 
+// keepers returns the nodes that have a copy of a binding, or have been told to get one.
+func (c *CopyIndex) keepers(key uint64) []wire.Keeper {
+	return c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
+}
+
 // Candidates returns the lasting machines that could keep a copy of a binding beside first, the best one first.
 func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
 	return c.CandidatesBy(key, first, wire.PlaceHints{})
@@ -108,7 +108,7 @@ func (c *CopyIndex) CandidatesBy(key uint64, first wire.Keeper, hints wire.Place
 		}
 	}
 	var ranked []candidate
-	for _, node := range c.nodes {
+	for _, node := range c.eligible(key, first, hints.Handover) {
 		if state := states[node.Addr]; node.Addr != first.Addr {
 			ranked = append(ranked, candidate{
 				Keeper: node, failed: state == wire.CopyRefused || state == wire.CopyStalled,
@@ -205,7 +205,7 @@ func count(so bool) int64 {
 // Asked says when each node was last told, as a count that rises. Those that never were come first, and the rest take
 // turns. A node forgets its refusal, so the best few would otherwise be asked for ever.
 func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_ wire.Keeper, ok bool) {
-	keepers := c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
+	keepers := c.keepers(key)
 	if len(c.Having(key, wire.CopyWhole, wire.CopyFilling)) >= Copies || len(keepers) >= maxKeepers {
 		return wire.Keeper{}, false
 	}
@@ -246,31 +246,41 @@ func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_
 }
 
 // Misplaced reports whether a site should add a copy to a binding that has enough. It should if the only two are in one of its
-// racks and it has another, or if it is one of the binding's homes and those have too few.
+// racks and it has another, if it is one of the binding's homes and those have too few, or if some are on makeshifts.
 func (c *CopyIndex) Misplaced(key uint64, site string, homes []string) bool {
-	keepers := c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
+	keepers := c.keepers(key)
 	return len(keepers) == Copies && keepers[0].Site == site && SameRack(keepers[0], keepers[1]) && len(c.racks[site]) > 1 ||
-		slices.Contains(homes, site) && len(within(keepers, homes...)) < Copies
+		slices.Contains(homes, site) && len(within(keepers, homes...)) < Copies || c.restsOnMakeshifts(key, site)
 }
 
 func within(nodes []wire.Keeper, sites ...string) []wire.Keeper {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.Keeper) bool { return !slices.Contains(sites, node.Site) })
 }
 
-// Better returns a machine of a site for a binding that is Misplaced. Once that has a copy, another is surplus. Asked is as in Recruit.
+// Better returns a machine for a binding that is Misplaced in a site. Once that has a copy, another is surplus. Asked is as in Recruit.
 func (c *CopyIndex) Better(key uint64, site string, asked map[wire.Addr]int) (_ wire.Keeper, ok bool) {
-	keepers := within(c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled), site)
-	first := wire.Keeper{Site: site}
-	if len(keepers) > 0 {
-		first = keepers[0]
+	var candidates []wire.Keeper
+	if c.restsOnMakeshifts(key, site) {
+		candidates = c.lastingCandidates(key)
+	} else {
+		candidates = c.candidatesIn(key, site)
 	}
-	candidates := slices.DeleteFunc(within(c.Candidates(key, first), site), func(node wire.Keeper) bool {
-		return len(keepers) >= Copies && SameRack(node, first)
-	})
 	if len(candidates) == 0 {
 		return wire.Keeper{}, false
 	}
 	return slices.MinFunc(candidates, func(a, b wire.Keeper) int { return cmp.Compare(asked[a.Addr], asked[b.Addr]) }), true
+}
+
+// candidatesIn returns the machines of a site that could keep another copy, and in another rack if the site has enough.
+func (c *CopyIndex) candidatesIn(key uint64, site string) []wire.Keeper {
+	keepers := within(c.keepers(key), site)
+	first := wire.Keeper{Site: site}
+	if len(keepers) > 0 {
+		first = keepers[0]
+	}
+	return slices.DeleteFunc(within(c.Candidates(key, first), site), func(node wire.Keeper) bool {
+		return len(keepers) >= Copies && SameRack(node, first)
+	})
 }
 
 // Obstacle returns a stalled node that should give up its copy, if the stalled ones leave no place for another to try. It is the one
@@ -296,7 +306,8 @@ func (c *CopyIndex) Obstacle(key uint64, site string, asked, yielded map[wire.Ad
 // Surplus returns the keepers in a site that a binding can do without, and the whole ones that it then relies on.
 //
 // A whole copy gives way to one in another site only if it is known not to be in one of the binding's homes. A site that is cut off
-// makes keepers of its own, and a release must not move there, where its operator may keep the spare.
+// makes keepers of its own, and a release must not move there, where its operator may keep the spare. A lasting machine anywhere comes
+// before a makeshift.
 func (c *CopyIndex) Surplus(key uint64, site string, homes []string) (surplus, enough []wire.Keeper) {
 	whole := c.Having(key, wire.CopyWhole)
 	if len(whole) < Copies {
@@ -305,7 +316,7 @@ func (c *CopyIndex) Surplus(key uint64, site string, homes []string) (surplus, e
 	if len(homes) == 0 || slices.Contains(homes, site) {
 		homes = []string{site}
 	}
-	away := func(k wire.Keeper) int64 { return 2*count(!slices.Contains(homes, k.Site)) + count(k.Makeshift) }
+	away := func(k wire.Keeper) int64 { return 2*count(!lasts(k)) + count(!slices.Contains(homes, k.Site)) }
 	slices.SortFunc(whole, func(a, b wire.Keeper) int {
 		return cmp.Or(cmp.Compare(away(a), away(b)), compareRank(key, a.Addr, b.Addr))
 	})
@@ -314,7 +325,8 @@ func (c *CopyIndex) Surplus(key uint64, site string, homes []string) (surplus, e
 	if apart > 1 && away(whole[apart]) == away(whole[1]) {
 		whole[1], whole[apart] = whole[apart], whole[1]
 	}
-	return within(slices.Concat(c.Having(key, wire.CopyStalled), c.uncounted[key], whole[Copies:]), site), whole[:Copies]
+	surplus = within(slices.Concat(c.Having(key, wire.CopyStalled), c.uncounted[key], whole[Copies:]), site)
+	return slices.DeleteFunc(surplus, func(k wire.Keeper) bool { return !StandsIn(whole[Copies-1], k) }), whole[:Copies]
 }
 
 // Spare reports whether a whole keeper may give up its copy because of some other whole ones. All nodes agree on the

@@ -25,6 +25,9 @@ func (s *Service) handleCalls() {
 
 	handleAsCoordinator(s, (*coordinator).place)
 	handleAsCoordinator(s, func(c *coordinator, _ context.Context, _ wire.Link, query *wire.FindKeepers) (wire.KeeperList, error) {
+		if query.Unkept {
+			return wire.KeeperList{Unkept: c.unkept()}, nil
+		}
 		return wire.KeeperList{Keepers: c.wholeKeepers(query.Key)}, nil
 	})
 	call.Handle(s.calls, s.serveKeep)

@@ -125,17 +125,13 @@ func (c *coordinator) keepers() []wire.Keeper {
 	return nodes
 }
 
-// index has the keepers, and after them every lasting member. A site with lasting machines places no copy on another's spot machines.
+// index has the keepers, and after them every lasting member.
 func (c *coordinator) index() *registry.CopyIndex {
 	nodes := c.keepers()
 	c.guard.Lock()
 	nodes = slices.AppendSeq(nodes, maps.Values(c.lasting))
 	c.guard.Unlock()
-	index := registry.NewCopyIndex(nodes)
-	if c.replica.Status().Lasting {
-		index.PassOverMakeshifts()
-	}
-	return index
+	return registry.NewCopyIndex(nodes)
 }
 
 // wholeKeepers answers a [wire.FindKeepers].
@@ -209,6 +205,9 @@ func inOtherRack(a, b wire.Keeper) bool { return a.Site == b.Site && a.Rack != b
 
 // absentRack returns a lasting machine that is not dead, from a rack that has neither a keeper nor any of the candidates.
 func (c *coordinator) absentRack(candidates []wire.Keeper, keeper wire.Keeper) wire.Addr {
+	if !c.replica.Status().Lasting && !slices.ContainsFunc(candidates, func(node wire.Keeper) bool { return node.Makeshift }) {
+		return wire.Addr{} // The site has only spot machines, and none of those would do.
+	}
 	c.mu.Lock()
 	site, outnumbered := c.site, c.outnumbered
 	c.mu.Unlock()

@@ -472,6 +472,11 @@ func (s *Service) asKeeper() wire.Keeper {
 	return wire.Keeper{Addr: s.cfg.Self, Site: s.cfg.Site, Rack: s.cfg.Rack}
 }
 
+// mayRelyOn reports whether a copy on another machine is as safe as one on this. The coordinator may not know that this one is lasting.
+func (s *Service) mayRelyOn(other wire.Keeper) bool {
+	return registry.StandsIn(other, wire.Keeper{Spot: s.cfg.Spot})
+}
+
 // cached reports whether the store has all of a release or a share. The endpoint sends an empty file without storing it.
 func (s *Service) cached(b wire.Binding) bool {
 	files := s.localFiles(b.Sum)

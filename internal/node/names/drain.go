@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -15,7 +17,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-var errUnpublished = errors.New("the release has been unpublished")
+var (
+	errUnpublished    = errors.New("the release has been unpublished")
+	errOnlySpotVoters = errcode.New(errcode.Unavailable, "only spot machines are left to keep the fleet's names and orders; "+
+		"start another lasting machine, or restart this daemon with --spot if the fleet is to have none")
+)
 
 // Drain returns once no published release depends on this node, with those that it has handed over. From the call until
 // one with undo, and across restarts, the node takes on no release and lets no other node give one up on its word.
@@ -48,6 +54,9 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 			outcome.Bindings = append(outcome.Bindings, b)
 		}
 	}
+	if err := s.awaitKeepers(ctx, &outcome, waiting); err != nil {
+		return outcome, err
+	}
 	if s.replica.Status().Founded { // Otherwise this machine is on no register.
 		d, err = s.awaitRelief(ctx, waiting)
 	}
@@ -75,11 +84,20 @@ func (s *Service) handOverShares(ctx context.Context, b wire.Binding, waiting fu
 // Drained reports whether the node is being retired.
 func (s *Service) Drained() bool { return s.copies.checkUndrained() != nil }
 
-// awaitRelief returns once other machines have this node's vote, and the fleet does not count on its disk.
+// awaitRelief returns once other machines have this node's vote, and the fleet does not count on its disk. Spot machines may take the
+// vote, so that their site can go on, but the table must then be on a lasting machine elsewhere.
 func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) (doubt, error) {
 	last, err := s.replica.Retire(ctx, waiting)
-	if err == nil && last {
-		err = retry(ctx, waiting, func() error { return s.saveInAnotherSite(ctx) })
+	if err == nil {
+		err = retry(ctx, waiting, func() error {
+			switch {
+			case !last && (s.cfg.Spot || s.replica.Status().Lasting):
+				return nil
+			case !last && len(s.cfg.Remotes()) == 0:
+				return errOnlySpotVoters
+			}
+			return s.saveInAnotherSite(ctx)
+		})
 	}
 	if err != nil {
 		return doubt{}, err
@@ -87,40 +105,34 @@ func (s *Service) awaitRelief(ctx context.Context, waiting func(reason string)) 
 	return s.catchUp(ctx, waiting)
 }
 
-// saveInAnotherSite is for the last machine of a site, once it is drained. It has a machine that stays save the table, unless the
+// saveInAnotherSite is for the last lasting machine of a site, once it is drained. It has a machine that stays save the table, unless the
 // fleet has no other site. That one passes it on to the rest.
 func (s *Service) saveInAnotherSite(ctx context.Context) error {
 	sites := slices.Sorted(maps.Keys(s.cfg.Remotes()))
 	if len(sites) == 0 {
 		return nil
 	}
-	_, own, _ := s.findCoordinator()
-	if own == nil {
-		return call.ErrNoCoordinator
-	}
-	own.pollSites(ctx)
-	for _, heir := range own.reachedContacts(ctx) {
-		if s.saveOn(ctx, heir) {
-			return nil
+	var saved atomic.Bool
+	var asking sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, site := range sites {
+		for _, heir := range s.calls.Contacts(ctx, site) {
+			asking.Go(func() {
+				if s.saveOn(ctx, heir) {
+					saved.Store(true)
+					cancel()
+				}
+			})
 		}
 	}
-	return errcode.New(errcode.Unavailable, "this is the last machine of site %s, and no other site (%s) has saved its names and orders "+
+	if asking.Wait(); saved.Load() {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "this is the last lasting machine of site %s, and no other site (%s) has saved its names and orders "+
 		"on a lasting machine that is not drained; start or upgrade one, mend the link or see `kettle status` there, "+
 		"or restart this daemon without `remote` if no site is to stay",
 		s.cfg.Site, strings.Join(sites, ", "))
-}
-
-// reachedContacts returns the known machines of the other sites that the last poll reached, even if their voters did not answer.
-func (c *coordinator) reachedContacts(ctx context.Context) (contacts []call.Peer) {
-	for _, p := range c.enlist() {
-		c.guard.Lock()
-		reached := p.reached
-		c.guard.Unlock()
-		if reached {
-			contacts = append(contacts, c.calls.Contacts(ctx, p.site)...)
-		}
-	}
-	return contacts
 }
 
 // saveOn reports whether a machine that stays has saved all that the table has now. In a founded site it must be in touch with the voters.
@@ -148,15 +160,19 @@ func (s *Service) whilePublished(key uint64) func() (bool, error) {
 // hashed their copies: both may have lost the same piece unseen. So does one of which it has a part, if there is a keeper
 // that could use that.
 func (s *Service) mayNeed(ctx context.Context, b wire.Binding, waiting func(reason string)) (bool, error) {
-	stored := func(e source.Entry) bool { return e.Key.Size > 0 && s.host.Has([]source.Entry{e}) }
 	switch {
 	case s.copies.has(registry.CopyKey(b)), s.cached(b):
 		return true, nil
-	case !slices.ContainsFunc(filesOfShare(b, s.localFiles(b.Sum)), stored):
+	case !s.hasAny(filesOfShare(b, s.localFiles(b.Sum))):
 		return false, nil
 	}
 	placed, err := s.place(ctx, wire.PlaceCopy{Key: registry.CopyKey(b), Beside: s.asKeeper()}, waiting)
 	return len(placed.Keepers) > 0, err
+}
+
+// hasAny reports whether the store has any of some files that is not empty.
+func (s *Service) hasAny(files []source.Entry) bool {
+	return slices.ContainsFunc(files, func(e source.Entry) bool { return e.Key.Size > 0 && s.host.Has([]source.Entry{e}) })
 }
 
 // handOver gets two other nodes to keep a release and hash it, and then gives up this node's copy.

@@ -56,6 +56,8 @@ type machine struct {
 	probed vfs.FS
 	// cache has the files that it has pulled, if any.
 	cache []source.Entry
+	// stocked is set if it has other files, which no list of a release names.
+	stocked bool
 	// traded has the files that its neighbours are downloading.
 	traded []source.Key
 	// discardTime is how long it takes to remove any number of releases, and discarded counts those.
@@ -327,6 +329,8 @@ func (m *machine) Present(context.Context) ([]wire.Addr, error) { return addrsOf
 func (m *machine) Has(some []source.Entry) bool {
 	return get(m, &m.cache) != nil && !slices.ContainsFunc(some, func(e source.Entry) bool { return e.Path == missing })
 }
+
+func (m *machine) Empty() bool { return get(m, &m.cache) == nil && !get(m, &m.stocked) }
 
 func (m *machine) CatalogFiles(b wire.Binding) []source.Entry { return m.Files(b) }
 

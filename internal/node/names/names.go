@@ -34,6 +34,7 @@
 //	challenge.go    replacing a slow keeper in the middle of a publish
 //	likely.go       which machines would keep a release that is still being hashed
 //	drain.go        retiring a node
+//	unkept.go       what a drain does about releases that have no keeper
 //	orders.go       what standing orders need of the table and the links
 //
 // In a fleet without namespaces, a member makes one call as it starts, and no more. Only the sites go on polling.
@@ -108,6 +109,8 @@ type Host interface {
 	AwaitDrafts(ctx context.Context, name, tag string)
 	// Has reports whether the store has all of some files.
 	Has(files []source.Entry) bool
+	// Empty reports whether the store has no file at all.
+	Empty() bool
 	// Held returns how many bytes of some files the store has.
 	Held(files []source.Entry) int64
 	// Files returns a binding's list of files if the node has come across it, and otherwise nil.

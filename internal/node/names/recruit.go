@@ -207,6 +207,7 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 // placement returns the question of whom to ask next, for a copy beside this machine's.
 func (r *recruiter) placement() wire.PlaceCopy {
 	query := r.newPlacement(r.binding, r.size)
+	query.Hints.Handover = r.handsOver
 	if r.mayKeep {
 		query.Except = nil
 	}
@@ -232,7 +233,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		}
 		// Those that have never been asked come first, and the rest take turns.
 		candidates := slices.DeleteFunc(placed.Candidates, func(node wire.Keeper) bool {
-			return node.Addr == r.cfg.Self && !r.mayKeep || hasNode(r.chosen, node)
+			return node.Addr == r.cfg.Self && !r.mayKeep || hasNode(r.chosen, node) || !r.mayRelyOn(node)
 		})
 		where := "other machine"
 		offersRack := func(node wire.Keeper) bool { return inOtherRack(node, query.Beside) && !r.failed[node.Addr].retires() }

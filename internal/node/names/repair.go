@@ -27,8 +27,9 @@ type lack struct {
 	// asked has, for each node that was told to keep it, how many had been told by then.
 	asked  map[wire.Addr]int
 	orders int
-	// ordered is when the last of them was told.
+	// ordered is when the last of them was told. Newest is that one, unless it had a whole copy already.
 	ordered time.Time
+	newest  wire.Addr
 	// yielded counts how often each has been told to give way since then.
 	yielded map[wire.Addr]int
 }
@@ -42,6 +43,9 @@ func (l *lack) keepOrder(index *registry.CopyIndex, b wire.Binding, node wire.Ke
 	l.orders++
 	l.asked[node.Addr], l.ordered = l.orders, time.Now()
 	delete(l.yielded, node.Addr)
+	if l.newest = node.Addr; hasNode(index.Having(registry.CopyKey(b), wire.CopyWhole), node) {
+		l.newest = wire.Addr{}
+	}
 	index.Note(registry.CopyKey(b), node, wire.CopyFilling)
 	return order{to: node, keep: &wire.KeepCopy{Binding: b}}
 }
@@ -137,10 +141,11 @@ func (c *coordinator) diskWarnings() (warnings []string) {
 	return warnings
 }
 
-// spread adds the order for a copy in a second rack, or in the release's home, as when that has been down. Those may stay full for
-// long, so it tries seldom.
+// spread adds the order for a copy in a second rack, on a lasting machine, or in the release's home, as when that has been down.
+// Those may stay full for long, so it tries seldom, unless the last order has been followed.
 func (c *coordinator) spread(index *registry.CopyIndex, b wire.Binding, l *lack, orders []order) []order {
-	if len(orders) >= maxOrders || time.Since(l.since) < c.cfg.Grace || time.Since(l.ordered) < refusalTime {
+	followed := slices.ContainsFunc(index.Having(registry.CopyKey(b), wire.CopyWhole), func(node wire.Keeper) bool { return node.Addr == l.newest })
+	if len(orders) >= maxOrders || time.Since(l.since) < c.cfg.Grace || time.Since(l.ordered) < refusalTime && !followed {
 		return orders
 	}
 	if node, ok := index.Better(registry.CopyKey(b), c.cfg.Site, l.asked); ok {

@@ -20,9 +20,9 @@ type poller struct {
 	wake chan struct{}
 	// next is closed when the poll that starts next has ended.
 	next chan struct{}
-	// These describe the last poll. It has reached the site if any machine replied, and is answered only if the site's voters did.
-	tried, reached, answered, founded, full bool
-	keepers                                 []wire.Keeper
+	// These describe the last poll. It is answered only if the site's voters replied.
+	tried, answered, founded, full bool
+	keepers                        []wire.Keeper
 	// overdue is set if a request has waited for the poll that is under way in vain. That shortens waits, and decides nothing.
 	overdue bool
 }
@@ -89,7 +89,7 @@ func (c *coordinator) poll(p *poller) {
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	p.tried, p.answered, p.keepers = true, err == nil && len(reply.Unanswered) == 0, reply.Keepers
-	p.reached, p.founded, p.full, p.overdue = err == nil, reply.Founded, reply.Full, false
+	p.founded, p.full, p.overdue = reply.Founded, reply.Full, false
 }
 
 // pollSites has every other site polled, now or later, and returns those that do not answer, and those that answer

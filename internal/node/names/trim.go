@@ -37,7 +37,8 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 		if err != nil {
 			return err
 		}
-		if reply.Copy == wire.CopyWhole && other.Addr != s.cfg.Self && !mayMiscount(reply, b, c.kept.State(order.Key).Listed) {
+		if reply.Copy == wire.CopyWhole && other.Addr != s.cfg.Self && s.mayRelyOn(other) &&
+			!mayMiscount(reply, b, c.kept.State(order.Key).Listed) {
 			confirmed[other.Addr] = other
 		}
 	}
