@@ -37,7 +37,8 @@ func (n *Node) Ready(ctx context.Context) error {
 		return errors.New(isolated)
 	}
 	if n.table.Rejoining() {
-		return errors.New("this node has just started, and has yet to catch up with the voters on published names")
+		return errors.New("this node has just started or been wiped, and has yet to catch up with the voters on published names; " +
+			"if that lasts, see `kettle status`")
 	}
 	if ofOperator, _ := n.Holds().HasStuckWatcher(); ofOperator { // Other users must not be able to stall a rollout.
 		return errStuckWatcher

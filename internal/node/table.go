@@ -47,7 +47,7 @@ func (n *Node) tellTable(node *core.Node) {
 	n.tableSite = tableSite{coordinator, time.Now()}
 	site := names.Site{Coordinator: coordinator, Size: node.SiteSize()}
 	if coordinates {
-		site.Members, site.Outdated = node.Present(), n.transport.Outdated()
+		site.Members, site.Outdated, site.Seeds = node.Present(), n.transport.Outdated(), n.reloaded.Load().Join
 		site.Majority = node.Majority() && !isolated && !node.Seceded()
 	}
 	n.table.Observe(site)

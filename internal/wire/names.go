@@ -168,6 +168,8 @@ type NameGreeting struct {
 	Informed bool `cbor:"3,keyasint,omitzero"`
 	// Notice is the Version of the last that the sender has had.
 	Notice uint64 `cbor:"4,keyasint,omitzero"`
+	// Founded is set if the sender knows that its site has voters.
+	Founded bool `cbor:"5,keyasint,omitzero"`
 }
 
 func (*NameGreeting) returns(NameNotice) {}
@@ -181,8 +183,9 @@ type NameNotice struct {
 	// Wanted are the keys of the bindings that have no keeper. A member that has the files of one reports that.
 	Wanted   []uint64 `cbor:"3,keyasint,omitempty"`
 	Warnings []string `cbor:"4,keyasint,omitempty"`
-	// Informed is as in NameGreeting.
+	// Informed and Founded are as in NameGreeting.
 	Informed bool `cbor:"5,keyasint,omitzero"`
+	Founded  bool `cbor:"6,keyasint,omitzero"`
 }
 
 func (*NameNotice) returns(NameGreeting) {}

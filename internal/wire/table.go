@@ -70,6 +70,18 @@ type Proposal struct {
 	Chain uint64 `cbor:"5,keyasint,omitzero" json:"chain"`
 }
 
+// Provenance says where a machine's data folder has come from.
+type Provenance uint8
+
+// The provenances of a folder.
+const (
+	// Original is that of a folder which is not known to be a copy.
+	Original Provenance = iota
+	// Copied is that of a copy that was made while the daemon was stopped, and Cloned that of any other.
+	Copied
+	Cloned
+)
+
 // Standing is what a machine says of itself.
 type Standing struct {
 	Self Voter `cbor:"1,keyasint"`
@@ -93,6 +105,8 @@ type Standing struct {
 	Enrolled bool `cbor:"13,keyasint,omitzero"`
 	// Inherited is set if an earlier release kept names or orders on its disk, until it knows of a founding.
 	Inherited bool `cbor:"14,keyasint,omitzero"`
+	// Provenance is Original once it is caught up.
+	Provenance Provenance `cbor:"15,keyasint,omitzero"`
 }
 
 // TableCall asks a member to follow its coordinator.
@@ -145,6 +159,8 @@ type TableRows struct {
 	// It may list every voter of two registers.
 	Leads   bool   `cbor:"6,keyasint,omitzero"`
 	Trouble string `cbor:"7,keyasint,omitzero"`
+	// Reseating is set while the register is changing, or may be about to.
+	Reseating bool `cbor:"8,keyasint,omitzero"`
 }
 
 // TableRequest asks the leader to decide a command, or with none only to say how far the table has got. It is repeated until

@@ -34,6 +34,8 @@ type Stored struct {
 	Lines int
 	// Unsynced, if set, is why all this may not outlast a power cut.
 	Unsynced error
+	// Provenance says whether the data folder is a copy.
+	Provenance wire.Provenance
 }
 
 // Write adds records to a disk, and replaces its note. After a power cut the disk must not have the note without them.
@@ -45,6 +47,8 @@ type Write struct {
 	Least [][]byte
 	// All, unless it is nil, has every record that the disk needs. It may take the place of those that the disk has.
 	All [][]byte
+	// Adopts is set if the folder is a copy, and is as good as an original once this write has saved its note.
+	Adopts bool
 }
 
 // ErrFull ends a write that has saved its note and its Least records, and perhaps no others.
@@ -72,6 +76,9 @@ type tableCopy struct {
 	caughtUp, enrolled, inherited bool
 	awaited                       []wire.Voter
 	peak                          int
+	// provenance is Original once this run is caught up. Unadopted is set until the disk of a copy says so too.
+	provenance wire.Provenance
+	unadopted  bool
 
 	onDisk  Note
 	unsaved [][]byte
@@ -105,7 +112,7 @@ func (r *Replica) load(table Table, stored Stored) {
 	r.tableCopy = tableCopy{
 		table: table, latest: note.Latest, journalID: r.draw(), marks: map[uint64]int{},
 		promised: note.Promised, enrolled: note.Enrolled, inherited: note.Inherited, awaited: note.Awaited, peak: note.Peak,
-		onDisk: note, lines: stored.Lines,
+		provenance: stored.Provenance, unadopted: stored.Provenance != wire.Original, onDisk: note, lines: stored.Lines,
 	}
 	for _, record := range stored.Records {
 		r.enter(record)
@@ -185,7 +192,7 @@ func (r *Replica) vote(b wire.Ballot) {
 	}
 	r.round = max(r.round, b.Round)
 	if b.Vouched {
-		r.caughtUp, r.enrolled = true, true
+		r.caughtUp, r.enrolled, r.provenance = true, true, wire.Original
 	}
 }
 
@@ -201,11 +208,12 @@ func (r *Replica) save() {
 	if r.full {
 		recordsDue = rested // There may be room again.
 	}
-	noteDue := r.promised != r.onDisk.Promised || r.latest.Position != r.onDisk.Latest.Position || r.enrolled != r.onDisk.Enrolled
+	adopts := r.unadopted && r.caughtUp
+	noteDue := adopts || r.promised != r.onDisk.Promised || r.latest.Position != r.onDisk.Latest.Position || r.enrolled != r.onDisk.Enrolled
 	if r.writing != nil || !recordsDue && !noteDue && r.failure == nil || r.failure != nil && !rested {
 		return
 	}
-	w := Write{Records: slices.Clip(r.unsaved), Least: slices.Clip(r.owed), Note: Note{
+	w := Write{Records: slices.Clip(r.unsaved), Least: slices.Clip(r.owed), Adopts: adopts, Note: Note{
 		Site: r.cfg.Site, Machine: r.cfg.Self.Machine, Promised: r.promised, Enrolled: r.enrolled,
 		Inherited: r.inherited, Awaited: r.awaited, Peak: r.peak, Latest: r.latest,
 	}}
@@ -236,6 +244,7 @@ func (r *Replica) Saved(err error) {
 	r.writing, r.failure, r.endedAt = nil, err, r.now
 	if full := errors.Is(err, ErrFull); full || err == nil {
 		r.onDisk, r.owed, r.skipsSaved, r.failure, r.full = w.Note, r.owed[w.owed:], w.skips, nil, full
+		r.unadopted = r.unadopted && !w.Adopts
 	}
 	if w.savedWhole(err) {
 		r.unsaved = r.unsaved[len(w.Records):]

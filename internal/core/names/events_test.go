@@ -112,7 +112,9 @@ func (s *site) voters(asked *machine) (voters, others []*machine) {
 func (s *site) wantVoters(asked *machine, want ...*machine) {
 	s.Helper()
 	s.await(fmt.Sprint("the voters are ", addrs(want)), func() bool {
-		return slices.Equal(asked.Status().Voters, addrs(want)) && !asked.disk.Note.Latest.Position.Pending
+		saved := asked.disk.Note.Latest // Status also lists a register that is only proposed, and that the disk may not have yet.
+		sameAddr := func(v wire.Voter, m *machine) bool { return v.Addr == m.addr() }
+		return slices.Equal(asked.Status().Voters, addrs(want)) && slices.EqualFunc(saved.Register.Voters, want, sameAddr) && !saved.Position.Pending
 	})
 }
 

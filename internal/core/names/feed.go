@@ -27,7 +27,7 @@ type feed struct {
 type news struct {
 	journalID, length uint64
 	position          wire.Position
-	leads             bool
+	leads, reseating  bool
 	trouble           string
 }
 
@@ -133,7 +133,9 @@ func (r *Replica) takeRows(m *wire.TableRows) {
 	if m.Ballot != nil {
 		r.vote(*m.Ballot)
 	}
-	r.noteRejoined(m.Leads && m.Cursor.Version != 0, m.Ballot != nil)
+	if m.Cursor.Version != 0 {
+		r.noteRejoined(m.Leads, m.Ballot != nil, m.Reseating)
+	}
 	if m.Leads && !up.leads {
 		defer r.repeatRequests(0)
 	}
@@ -186,7 +188,7 @@ func (r *Replica) announced() wire.Proposal {
 func (r *Replica) refreshNews() {
 	now := news{journalID: r.journalID, length: uint64(len(r.journal)), position: r.announced().Position}
 	if c := r.coordinator; c != nil {
-		now.leads, now.trouble = c.leads, c.trouble
+		now.leads, now.reseating, now.trouble = c.leads, c.reseating, c.trouble
 	}
 	if now != r.told {
 		r.told, r.waiting = now, slices.Clone(r.followers)
@@ -226,7 +228,7 @@ func (r *Replica) rows(ask *wire.TableFollow, proposal wire.Proposal) *wire.Tabl
 	}
 	rows := &wire.TableRows{
 		Serial: ask.Serial, Records: r.journal[start:end:end], Cursor: wire.Cursor{Journal: r.journalID, Offset: uint64(end)},
-		Leads: r.told.leads, Trouble: r.told.trouble,
+		Leads: r.told.leads, Reseating: r.told.reseating, Trouble: r.told.trouble,
 	}
 	if end < len(r.journal) {
 		return rows

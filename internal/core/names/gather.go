@@ -31,6 +31,7 @@ type coordinator struct {
 	// These are for [Status]. Nothing was wrong at healthyAt, and assessDue is set if they may be out of date.
 	assessDue   bool
 	leads, full bool
+	reseating   bool
 	failing     []wire.Addr
 	trouble     string
 	healthyAt   ticks

@@ -28,8 +28,9 @@ type leader struct {
 	// promisedIn has, for each run, the round during which its promise was first seen on its disk.
 	promisedIn map[uint64]uint64
 
-	// wanted is what the register should be.
-	wanted []wire.Voter
+	// wanted is what the register should be. Until hasChosen is set, that is only the register as it is.
+	wanted    []wire.Voter
+	hasChosen bool
 	// asked are the followers that get ballots. They have the askedIDs: those of the voters, and of the wanted machines.
 	asked    []*peer
 	askedIDs map[wire.MachineID]bool
@@ -84,7 +85,9 @@ func (r *Replica) lead() {
 			r.assess()
 		}
 	}
-	r.noteRejoined(c.leads, slices.Contains(r.leader.asked, c.self))
+	if r.founded() || r.site.Majority && len(c.unheard) == 0 { // Otherwise a member may yet know of a founding.
+		r.noteRejoined(c.leads, slices.Contains(r.leader.asked, c.self), c.reseating)
+	}
 }
 
 // voteForSelf has the coordinator act as its own follower.

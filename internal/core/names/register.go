@@ -46,7 +46,7 @@ func (r *Replica) review() {
 	if l.founding != 0 {
 		l.wanted = r.chooseVoters(nil)
 	} else if l.wanted = voters; l.inOffice() {
-		l.wanted = r.chooseVoters(voters)
+		l.wanted, l.hasChosen = r.chooseVoters(voters), true
 	}
 	l.askedIDs = map[wire.MachineID]bool{}
 	for _, v := range slices.Concat(voters, r.latest.Former, l.wanted) {

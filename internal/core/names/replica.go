@@ -13,6 +13,7 @@
 //	queue.go     the requests that wait at the leader
 //	tally.go     counting voters, and saying who is missing
 //	register.go  choosing the voters
+//	ready.go     when a machine that has started is ready for the next to stop
 //	founding.go  `kettle init`, `kettle recover`, and the first start after a conversion
 //
 // The package does no I/O and reads no clock.
@@ -44,6 +45,8 @@ type Site struct {
 	Members []wire.Addr
 	// Majority is set if they are most of the site, without counting out any machine that was merely silent.
 	Majority bool
+	// Seeds are the addresses at which the operator expects machines of the site.
+	Seeds []wire.Addr
 	// Outdated are the machines that answer with an earlier protocol.
 	Outdated []wire.Addr
 	// Barred are the machines that count as lost at once. Their answers count for nothing, and they leave the register.
@@ -91,9 +94,8 @@ type Replica struct {
 	// active is set once names are known to be in use. Until then the replica sends nothing.
 	active  bool
 	drained bool
-	// rejoining is set from a start with a founded disk until this run has found its place; see [Replica.Rejoining].
-	rejoining bool
 
+	readiness
 	links
 	tableCopy
 	feed
@@ -108,7 +110,7 @@ func New(cfg Config, table Table, stored Stored, host Host, random *rand.Rand) *
 	r := &Replica{cfg: cfg, host: host, random: random, links: newLinks(), requests: map[uint64]*request{}}
 	r.run, r.serial = r.draw(), r.draw()
 	r.load(table, stored)
-	r.rejoining = r.founded()
+	r.readiness = readiness{rejoining: true, beganEmpty: !r.enrolled}
 	r.active = r.founded() || len(r.journal) > 0
 	return r
 }
@@ -118,17 +120,6 @@ func (r *Replica) draw() uint64 { return r.random.Uint64()>>3 | 1 }
 
 // Use says that names are in use.
 func (r *Replica) Use() { r.active = true }
-
-// Rejoining reports whether this daemon has only just restarted, and the site cannot count on its vote yet. If another restarted now,
-// the site might have to wait. It ends in any case, since a site that waits for its voters must still be able to restart.
-func (r *Replica) Rejoining() bool { return r.rejoining && r.now < rejoinTime }
-
-// noteRejoined ends Rejoining if the site has a leader, and that has either made this run a voter or has no use for it.
-func (r *Replica) noteRejoined(leads, wanted bool) {
-	if leads && (!wanted || r.caughtUp && r.Votes()) {
-		r.rejoining = false
-	}
-}
 
 // SetDrained says whether the machine is being retired, so that it should leave the register.
 func (r *Replica) SetDrained(drained bool) { r.drained = drained }
@@ -151,7 +142,7 @@ func (r *Replica) Observe(site Site) {
 
 // Tick lets TickTime pass.
 func (r *Replica) Tick() {
-	if !r.active {
+	if r.age++; !r.active {
 		return
 	}
 	r.now++
@@ -166,7 +157,7 @@ func (r *Replica) Tick() {
 func (r *Replica) Idle() bool {
 	following := r.coordinator == nil && r.upstream.answered && len(r.used) == 1
 	saved := r.writing == nil && r.failure == nil && !r.full
-	return !r.active || following && saved && !r.Rejoining() && len(r.requests) == 0
+	return !r.Rejoining() && (!r.active || following && saved && len(r.requests) == 0)
 }
 
 // Receive takes a message from a ForTable link.
@@ -241,7 +232,7 @@ func (r *Replica) standing() wire.Standing {
 		Self: r.cfg.Self, Run: r.run, Drained: r.drained, Failing: r.failing(), Full: r.full,
 		Position: position, Register: r.latest.Register.ID, Accepted: position.Pending && r.onDisk.Latest.Position == position,
 		Promised: r.promised, Round: r.round, PromiseSaved: r.onDisk.Promised == r.promised,
-		CaughtUp: r.caughtUp, Enrolled: r.onDisk.Enrolled, Inherited: r.inherited,
+		CaughtUp: r.caughtUp, Enrolled: r.onDisk.Enrolled, Inherited: r.inherited, Provenance: r.provenance,
 	}
 }
 

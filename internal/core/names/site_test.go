@@ -31,6 +31,8 @@ type site struct {
 	brisk bool
 	// outdated is [names.Site.Outdated].
 	outdated []wire.Addr
+	// seeds is [names.Site.Seeds].
+	seeds []wire.Addr
 	// barred is [names.Site.Barred].
 	barred []wire.MachineID
 }
@@ -193,7 +195,7 @@ func (s *site) elect() {
 		if !m.awake() {
 			continue
 		}
-		view, chosen := names.Site{Size: len(s.machines), Barred: s.barred}, coordinators[m.side]
+		view, chosen := names.Site{Size: len(s.machines), Barred: s.barred, Seeds: s.seeds}, coordinators[m.side]
 		for _, rival := range pretenders {
 			if m.reaches(rival) && (rival == m || s.random.IntN(2) == 0) {
 				chosen = rival
@@ -287,7 +289,9 @@ func (m *machine) cutPower() {
 }
 
 func (m *machine) write(w names.Write) {
-	m.disk.Note = w.Note
+	if m.disk.Note = w.Note; w.Adopts {
+		m.disk.Provenance = wire.Original
+	}
 	if w.All != nil {
 		m.disk.Records, m.disk.Lines, m.disk.Unsynced = w.All, len(w.All), nil
 		return

@@ -55,26 +55,53 @@ func seatOf(voters []wire.Voter, machine wire.Voter) int {
 	return seat
 }
 
+// answerer is the best of the disks that answer for one voter.
+type answerer int
+
+const (
+	nobody answerer = iota
+	// A strayCopy is a copied folder at another address, whose original may have gone on: its daemon was running, or is still a seed.
+	strayCopy
+	copyInPlace
+	original
+)
+
+func (r *Replica) answererFor(seat wire.Voter, s *wire.Standing) answerer {
+	switch {
+	case s.Provenance == wire.Original:
+		return original
+	case s.Self.Addr == seat.Addr, s.Provenance == wire.Copied && !slices.Contains(r.site.Seeds, seat.Addr):
+		return copyInPlace
+	}
+	return strayCopy
+}
+
 // count tallies the voters for which a matching follower answers, and returns the others. A voter counts as caught up only at its own
 // address, since a clone of its disk may be caught up elsewhere.
 func (r *Replica) count(voters []wire.Voter, match filter) (t quorum.Tally, missing []wire.Voter) {
-	answers := make([]bool, len(voters))
+	answers := make([]answerer, len(voters))
 	for _, p := range r.leader.asked {
 		if !r.present(p) || !p.follow.Standing.Enrolled || !match(&p.follow.Standing) {
 			continue
 		}
-		if i := seatOf(voters, p.follow.Standing.Self); i >= 0 {
-			if answers[i] = true; p.follow.Standing.CaughtUp && p.addr == voters[i].Addr {
+		s := &p.follow.Standing
+		if i := seatOf(voters, s.Self); i >= 0 {
+			if answers[i] = max(answers[i], r.answererFor(voters[i], s)); s.CaughtUp && p.addr == voters[i].Addr {
 				t.CaughtUp++
 			}
 		}
 	}
+	var byKind [original + 1]int
+	for _, a := range answers {
+		byKind[a]++
+	}
+	t.Size, t.Voters = len(voters), len(voters)-byKind[nobody]
+	t.Copies, t.Strays = byKind[copyInPlace]+byKind[strayCopy], byKind[strayCopy]
 	for i, v := range voters {
-		if !answers[i] {
+		if answers[i] == nobody || answers[i] == strayCopy && t.RestsOnCopies() {
 			missing = append(missing, v)
 		}
 	}
-	t.Size, t.Voters = len(voters), len(voters)-len(missing)
 	return t, missing
 }
 
@@ -115,7 +142,7 @@ func addrsOf(voters []wire.Voter) (addrs []wire.Addr) {
 // assess works out whether this machine leads, and what to tell the operator.
 func (r *Replica) assess() {
 	c, led := r.coordinator, r.coordinator.leads
-	c.assessDue = false
+	c.assessDue, c.reseating = false, r.leader.inOffice() && r.isReseating()
 	r.assessDisks()
 	if c.leads = r.leader.inOffice() && r.enough(toRead, anyone); c.leads && r.enough(toWrite, canSave) {
 		c.healthyAt, c.trouble = r.now, ""
@@ -152,7 +179,11 @@ func (r *Replica) explain() string {
 		return "published names and orders cannot be saved on " + list(r.coordinator.failing) + "; " + remedy + ", or " +
 			recovery(r.missingVoters(canSave))
 	}
-	return "published names and orders wait for their voters; bring back the disks of " + list(missing) + ", or " + recovery(missing)
+	why := ""
+	if t, _ := r.count(r.latest.Register.Voters, anyone); t.RestsOnCopies() {
+		why = ", since the data folders of too many are copies, and may be old"
+	}
+	return "published names and orders wait for their voters" + why + "; bring back the disks of " + list(missing) + ", or " + recovery(missing)
 }
 
 // recovery advises the command that goes on without some disks.

@@ -87,13 +87,6 @@ func (c *coordinator) countMembers(ctx context.Context) error {
 	return nil
 }
 
-func (c *coordinator) hearNamespaces(from wire.NameGreeting) {
-	c.learnNamespaces(from.Namespaces)
-	if from.Informed {
-		c.greet()
-	}
-}
-
 // KeepersChanged says that the result of Host.Keepers has changed. It does not block.
 func (s *Service) KeepersChanged() {
 	if _, own, _ := s.findCoordinator(); own != nil {

@@ -107,6 +107,47 @@ func TestCopiesOfOneVotersDiskCountOnce(t *testing.T) {
 	})
 }
 
+func TestCopiesOfMostVotersDisksDoNotStandInForThem(t *testing.T) {
+	t.Parallel()
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		clones := f.addSite("here", 2)
+		for i, m := range clones {
+			m.config.Data = f.copyDisk(site[i+1])
+		}
+		f.missOne(site)
+		f.kill(site...)
+		f.move(0, site[0])
+		for range 2 {
+			f.boot(append(clones, site[0])...)
+			f.wantNoVoice(site[0])
+			f.kill(append(clones, site[0])...)
+		}
+	})
+}
+
+func TestBackupsOfMostVotersWaitForTheOneThatIsOff(t *testing.T) {
+	t.Parallel()
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		var restores []func()
+		for _, m := range site[:4] {
+			restores = append(restores, f.backUp(m))
+		}
+		f.mustPublish(site[4], "v2")
+		f.kill(site...)
+		for _, restore := range restores {
+			restore()
+		}
+		f.boot(site[:4]...)
+		f.wantNoVoice(site[0])
+		f.start(site[4])
+		f.agree(site, site...)
+		f.wantLatest(site[0], "v2")
+		f.kill(site...)
+		f.boot(site[:4]...) // They are no longer copies.
+		f.wantLatest(site[0], "v2")
+	})
+}
+
 func TestASiteThatIsStoppedMayBeCopiedToNewMachines(t *testing.T) {
 	t.Parallel()
 	onSite(t, 3, func(f *fleet, site []*machine) {

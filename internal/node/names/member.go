@@ -95,18 +95,28 @@ func (s *Service) noteListed(name string, heard time.Time) {
 }
 
 func (s *Service) greeting() *wire.NameGreeting {
+	founded := s.replica.Status().Founded
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return &wire.NameGreeting{Member: s.cfg.Self, Namespaces: s.namespacesLocked(), Informed: s.informed(), Notice: s.notice.Version}
+	return &wire.NameGreeting{
+		Member: s.cfg.Self, Namespaces: s.namespacesLocked(), Informed: s.informed(), Founded: founded, Notice: s.notice.Version,
+	}
+}
+
+// hearGreeting takes in what another node of the site knows of the use of names.
+func (s *Service) hearGreeting(from wire.NameGreeting) {
+	if s.learnNamespaces(from.Namespaces); from.Founded {
+		s.replica.SetInUse()
+	}
+	if from.Informed {
+		s.greet()
+	}
 }
 
 // takeNotice takes in what a coordinator has said, unasked or in answer to a greeting. It leaves out an answer that
 // another notice has overtaken, since either may be the later one.
 func (s *Service) takeNotice(notice wire.NameNotice, answered *wire.NameGreeting) (taken bool) {
-	s.learnNamespaces(notice.Namespaces)
-	if notice.Informed {
-		s.greet()
-	}
+	s.hearGreeting(wire.NameGreeting{Namespaces: notice.Namespaces, Informed: notice.Informed, Founded: notice.Founded})
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noticedIn = s.term

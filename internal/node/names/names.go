@@ -190,7 +190,10 @@ func Open(cfg Config, host Host, calls *call.Calls, table *Table, replica Replic
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.term, s.endTerm = context.WithCancel(s.ctx)
-	s.greet = sync.OnceFunc(func() { close(s.greeted) })
+	s.greet = sync.OnceFunc(func() {
+		replica.Greeted()
+		close(s.greeted)
+	})
 	if s.copies, err = openCopies(s, drained); err != nil {
 		s.stop()
 		return nil, err

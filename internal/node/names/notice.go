@@ -15,7 +15,7 @@ import (
 
 // serveGreeting takes a member's greeting, and returns the notice for it. It first waits a while to learn the namespaces.
 func (c *coordinator) serveGreeting(ctx context.Context, _ wire.Link, from *wire.NameGreeting) (wire.NameNotice, error) {
-	c.hearNamespaces(*from)
+	c.hearGreeting(*from)
 	pause(ctx, siteTimeout, c.greeted)
 	notice := c.noticeNow()
 	if notice.Version == from.Notice {
@@ -52,10 +52,11 @@ func (c *coordinator) inform() {
 // noticeNow returns the notice with the namespaces as they are at this moment.
 func (c *coordinator) noticeNow() *wire.NameNotice {
 	informed := c.informed() // It is read first, so that it covers the namespaces.
+	founded := c.replica.Status().Founded
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	notice := c.current
-	notice.Namespaces, notice.Informed = c.namespaces(), informed
+	notice.Namespaces, notice.Informed, notice.Founded = c.namespaces(), informed, founded
 	return &notice
 }
 
@@ -126,7 +127,7 @@ func (c *coordinator) tell(ctx context.Context, addr wire.Addr) {
 	if err != nil {
 		return
 	}
-	c.hearNamespaces(greeting)
+	c.hearGreeting(greeting)
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	c.told[addr] = notice.Version

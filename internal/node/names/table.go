@@ -22,6 +22,7 @@ type Replica interface {
 	Status() replica.Status
 	Racks() map[wire.Addr]string
 	SetInUse()
+	Greeted()
 	SetDrained(drained bool)
 	Retire(ctx context.Context, waiting func(reason string)) (last bool, _ error)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/names"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/storage/birthmark"
 	"github.com/kettle-swarm/kettle/internal/storage/tablelog"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -54,6 +55,7 @@ type Status = names.Status
 type Service struct {
 	cfg     Config
 	log     *tablelog.Log
+	mark    *birthmark.Mark  // nil for a node without peers
 	writes  chan names.Write // has room for the one that may be under way
 	wake    chan struct{}    // ends the ticker's rest
 	lacking chan int64       // has how many bytes a full disk needs
@@ -88,6 +90,9 @@ func Open(cfg Config, table names.Table, dialer wire.Dialer) (*Service, error) {
 	s := &Service{
 		cfg: cfg, log: log, writes: make(chan names.Write, 1), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 		answers: map[uint64]chan []byte{}, lacking: make(chan int64, 1),
+	}
+	if cfg.Self.Addr.IsValid() {
+		s.mark, stored.Provenance = birthmark.Open(cfg.Data)
 	}
 	s.replica = names.New(
 		names.Config{Self: cfg.Self, Site: cfg.Site, GiveUpAfter: cfg.GiveUpAfter},
@@ -146,11 +151,17 @@ func (s *Service) write(ctx context.Context) {
 		case w = <-s.writes:
 		case <-ctx.Done():
 			if len(s.writes) == 0 {
+				if s.mark != nil {
+					s.mark.Close()
+				}
 				return
 			}
 			w = <-s.writes
 		}
 		err := s.log.Save(w)
+		if s.mark.Renew(); w.Adopts && (err == nil || errors.Is(err, names.ErrFull)) {
+			s.mark.Adopt()
+		}
 		full := errcode.Is(err, errcode.NoSpace) || errors.Is(err, names.ErrFull)
 		if err != nil && !failing && !full { // A full disk is said often enough elsewhere.
 			s.cfg.Log.Warn("cannot save published names; they are kept in memory until the disk takes them", "error", err)
@@ -351,8 +362,11 @@ func (s *Service) SetDrained(drained bool) {
 	s.do(func(r *names.Replica) { r.SetDrained(drained) })
 }
 
-// SetInUse says that the fleet has a namespace.
+// SetInUse says that the fleet has a namespace, or the site has voters.
 func (s *Service) SetInUse() { s.do((*names.Replica).Use) }
+
+// Greeted is [names.Replica.Greeted].
+func (s *Service) Greeted() { s.do((*names.Replica).Greeted) }
 
 // Observe is [names.Replica.Observe].
 func (s *Service) Observe(site names.Site) {

@@ -111,12 +111,12 @@ func (m model) suffice(s *state, at position, write bool, machines, enrolled, ca
 		machines &= enrolled
 	}
 	enough := func(register set) bool {
-		t := Tally{count(register), count(m.disks(machines) & m.disks(register)), count(machines & caughtUp & register)}
+		t := Tally{Size: count(register), Voters: count(m.disks(machines) & m.disks(register)), CaughtUp: count(machines & caughtUp & register)}
 		if m.ignoreAddress {
 			t.CaughtUp = count(m.disks(machines&caughtUp) & m.disks(register))
 		}
-		reading := Tally{t.Size, t.Voters + m.fewerAnswer, t.CaughtUp + m.fewerCaughtUp}
-		return reading.CanRead() && (!write || Tally{t.Size, t.Voters + m.fewerSave, t.Size}.CanWrite())
+		reading := Tally{Size: t.Size, Voters: t.Voters + m.fewerAnswer, CaughtUp: t.CaughtUp + m.fewerCaughtUp}
+		return reading.CanRead() && (!write || Tally{Size: t.Size, Voters: t.Voters + m.fewerSave, CaughtUp: t.Size}.CanWrite())
 	}
 	p := s.proposals[at/2]
 	if !at.pending() || p.former == 0 {

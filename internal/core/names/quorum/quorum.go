@@ -18,10 +18,20 @@ type Tally struct {
 	Size int
 	// Voters counts them all, and CaughtUp those that are caught up, at their registered addresses.
 	Voters, CaughtUp int
+	// Copies counts those whose data folders are known to be copies, such as restored backups, and have not caught up since.
+	// Strays are the copies whose originals may have gone on at another address.
+	Copies, Strays int
 }
 
+// RestsOnCopies reports whether a change could have been confirmed without any of the voters that are not copies.
+func (t Tally) RestsOnCopies() bool { return t.Copies > 0 && t.Voters-t.Copies <= t.Size-Write(t.Size) }
+
 // CanRead reports whether one of the voters must know of every confirmed change, and of every leader.
-func (t Tally) CanRead() bool { return t.CaughtUp >= Majority(t.Size) || t.Voters >= Read(t.Size) }
+//
+// R allows for a minority of old disks. Where more are known to be copies, the site waits until no voter is left that could know better.
+func (t Tally) CanRead() bool {
+	return t.CaughtUp >= Majority(t.Size) || t.Voters >= Read(t.Size) && (!t.RestsOnCopies() || t.Voters-t.Strays == t.Size)
+}
 
 // CanWrite reports whether the voters are enough to confirm a change, or a new leader.
 func (t Tally) CanWrite() bool { return t.Voters >= Write(t.Size) && t.CanRead() }

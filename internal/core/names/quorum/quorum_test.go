@@ -8,10 +8,10 @@ func TestQuorumsOfEverySizeKeepThePromises(t *testing.T) {
 		if w+r-n <= minority {
 			t.Errorf("of %d voters, %d that saved and %d that answer may share only old disks", n, w, r)
 		}
-		if survivors := n - n/3; !(Tally{n, survivors, survivors}).CanWrite() {
+		if survivors := n - n/3; !(Tally{Size: n, Voters: survivors, CaughtUp: survivors}).CanWrite() {
 			t.Errorf("%d voters do not outlast the loss of a third", n)
 		}
-		if !(Tally{n, n - n/6, 0}).CanWrite() {
+		if !(Tally{Size: n, Voters: n - n/6}).CanWrite() {
 			t.Errorf("%d voters do not restart without a sixth", n)
 		}
 	}
