@@ -21,3 +21,7 @@ The trace is an empty file in `names/receipts`. At a start, a receipt without a 
 Receipts are not synced, so a publish waits for no further sync. A stale receipt costs a spare copy, and a missing one is written at the next start, so older folders need no conversion.
 
 It does not help if the receipts, the table or the catalog's listing are deleted too. That keeper counts as wiped.
+
+## A second receipt, in the store
+
+That last case was then reproduced, and [fixed](bugs/a-keeper-lost-its-record-and-its-receipt.md): a receipt also lies in the store, and has the binding.

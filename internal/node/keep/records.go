@@ -178,6 +178,11 @@ func (r *Records[R]) Restore(owner Owner, value R) {
 	g.with(owner, func(c *keptCopy) { g.loseRecord(c, r.folder) })
 }
 
+// RestoreUnknown is Restore for a record that cannot be rebuilt yet. All files are protected until the copy has contents, or is released.
+func (r *Records[R]) RestoreUnknown(owner Owner, why error) {
+	r.group.adopt(recordID{r.folder, owner}, nil, why)
+}
+
 // Save makes an owner's record durable, evicting cache if the disk is full. It does nothing for a copy that has been released.
 // Calls for one owner must not overlap.
 func (r *Records[R]) Save(ctx context.Context, owner Owner, value R) error {

@@ -412,9 +412,9 @@ func (c *copies) forget(key uint64) {
 	delete(c.byKey, key)
 }
 
-// retract removes the receipt of a copy that has been forgotten, and the records of all such copies. The caller holds promising.
+// retract removes the receipts of a copy that has been forgotten, and the records of all such copies. The caller holds promising.
 func (c *copies) retract(key uint64) {
-	c.removeReceipt(key)
+	c.removeReceipts(key)
 	c.kept.Erase()
 	c.service.host.KeptChanged()
 }

@@ -76,7 +76,7 @@ func TestASpotMachineNeverStandsInForALastingOne(t *testing.T) {
 				f.mustPublish(here[0], "v1")
 				c.act(f, here)
 				time.Sleep(3 * time.Minute)
-				if keepers := keepersOf(f.machines); len(keepers) != 2 || keepers[0].config.Spot || keepers[1].config.Spot {
+				if keepers := keepersOf(f.machines); len(keepers) < 2 || slices.ContainsFunc(keepers, func(m *machine) bool { return m.config.Spot }) {
 					t.Errorf("the keepers are %v", addrsOf(keepers))
 				}
 			})

@@ -47,11 +47,11 @@ type proposalRecord struct {
 	Proposals []proposalID `json:"proposals"`
 }
 
-// savePromise saves a promise and its receipt. The caller holds promising.
+// savePromise saves a promise and its receipts. The caller holds promising.
 func (c *copies) savePromise(key uint64, p promise) error {
 	err := c.promises.Save(c.service.ctx, key, p)
 	if err == nil {
-		c.writeReceipt(key)
+		c.writeReceipts(key, p.Binding)
 	}
 	return err
 }
