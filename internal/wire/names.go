@@ -245,6 +245,8 @@ type PlaceHints struct {
 	Name  string `cbor:"6,keyasint,omitzero"`
 	// Handover is set for a drain, which takes no spot machine while the fleet has a lasting one.
 	Handover bool `cbor:"7,keyasint,omitzero"`
+	// Second comes with Share if PlaceCopy.Beside is the share's first keeper, and not only the machine that asks.
+	Second bool `cbor:"8,keyasint,omitzero"`
 }
 
 func (*PlaceCopy) returns(PlaceReply) {}

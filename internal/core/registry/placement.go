@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -100,7 +99,7 @@ func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
 
 // CandidatesBy is Candidates for a release that a publisher is waiting for.
 func (c *CopyIndex) CandidatesBy(key uint64, first wire.Keeper, hints wire.PlaceHints) (nodes []wire.Keeper) {
-	bases, turns := c.bases(first, hints), c.turns(first.Site, hints)
+	bases, turns := c.bases(first, hints), c.turns(first, hints)
 	states := map[wire.Addr]wire.CopyState{}
 	for _, h := range c.copies[key] {
 		if _, said := states[h.Addr]; !said || h.state != wire.CopyCached {
@@ -139,28 +138,6 @@ func (c *CopyIndex) bases(first wire.Keeper, hints wire.PlaceHints) map[wire.Add
 		bases[node.Addr] = (node.Bytes-least)/maxLead < hints.Size
 	}
 	return bases
-}
-
-// turns spreads the shares of a release, which are placed at the same moment. A site's machines form a ring for each name, and each
-// share starts one machine further on. So a share also goes where it went for the last tag. It returns how far each is from that start.
-func (c *CopyIndex) turns(site string, hints wire.PlaceHints) map[wire.Addr]int {
-	if hints.Share == 0 {
-		return nil
-	}
-	type seat struct {
-		addr wire.Addr
-		draw uint64
-	}
-	var ring []seat
-	for _, node := range within(c.nodes, site) {
-		ring = append(ring, seat{node.Addr, hash(strings.ToLower(hints.Name), node.Addr)})
-	}
-	slices.SortFunc(ring, func(a, b seat) int { return cmp.Compare(a.draw, b.draw) })
-	turns := map[wire.Addr]int{}
-	for turn := range ring {
-		turns[ring[(hints.Share+turn)%len(ring)].addr] = turn
-	}
-	return turns
 }
 
 // candidate is a machine, and what ranks it.

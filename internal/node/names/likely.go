@@ -20,6 +20,7 @@ func (s *Service) LikelyKeepers(ctx context.Context, target source.Target, part 
 		}
 	}
 	query := s.newPlacement(b, size)
+	query.Hints.Second = !s.cfg.Spot
 	for wanted := 1; len(keepers) < wanted; {
 		placed, err := call.Coordinator(ctx, s.calls, new(query))
 		if err != nil || len(placed.Candidates) == 0 {
@@ -32,7 +33,7 @@ func (s *Service) LikelyKeepers(ctx context.Context, target source.Target, part 
 		if len(keepers) == 0 && s.cfg.Spot && !placed.Lasting {
 			wanted = registry.Copies
 		}
-		keepers, query.Beside = append(keepers, best.Addr), best
+		keepers, query.Beside, query.Hints.Second = append(keepers, best.Addr), best, true
 	}
 	return keepers
 }

@@ -156,6 +156,7 @@ func (r *recruiter) recall(ctx context.Context, count int) {
 			}
 			r.chosen = slices.Insert(r.chosen, 0, node)
 			r.chosen = r.chosen[:min(count, len(r.chosen))]
+			r.reconsider(count) // Another rack may have been awaited.
 		}
 		return whole || err != nil && !errors.Is(err, errStalled)
 	})
@@ -222,7 +223,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 	for len(r.chosen) < count {
 		query := r.placement()
 		if len(r.chosen) > 0 {
-			query.Beside = r.chosen[0]
+			query.Beside, query.Hints.Second = r.chosen[0], true
 		}
 		if r.settled != nil { // It comes before any machine of another site.
 			query.Except = slices.DeleteFunc(query.Except, func(addr wire.Addr) bool { return addr == r.settled.Addr })

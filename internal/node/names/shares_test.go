@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -193,4 +194,32 @@ func TestTheSharesOfPartsInAnotherSiteAreKeptWherePartOneIs(t *testing.T) {
 		f.wantCopies(there, files, 2)
 		f.wantCopies(here, files, 0)
 	})
+}
+
+func TestManySharesDependOnFewPairsOfMachines(t *testing.T) {
+	t.Parallel()
+	for _, spot := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			site := f.addSite("here", 7)
+			for i, m := range site {
+				m.config.Rack, m.config.Spot = fmt.Sprint(i%2), i == 6
+			}
+			f.boot(site...)
+			files := largeShards(18)
+			ranks := slices.Repeat(site[:6], 3)
+			if spot {
+				ranks = slices.Repeat(site[6:], len(files))
+			}
+			f.publishLarge(ranks, files)
+			f.wantCopies(site, files, 2)
+			pairs := map[[2]*machine]int{}
+			for _, file := range files {
+				pairs[[2]*machine(keeping(site, file))]++
+			}
+			if !slices.Equal(slices.Collect(maps.Values(pairs)), []int{6, 6, 6}) {
+				t.Errorf("six machines make %d pairs, of which each would lose the release", len(pairs))
+			}
+		})
+	}
 }
