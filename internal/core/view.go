@@ -75,6 +75,9 @@ func (n *Node) Absent() int {
 // Lasting is [membership.Election.Lasting].
 func (n *Node) Lasting() []membership.Machine { return n.election.Lasting() }
 
+// Racks is [membership.Election.Racks].
+func (n *Node) Racks() map[wire.Addr]string { return n.election.Racks() }
+
 // CutOff reports whether the node seems to have lost its network.
 func (n *Node) CutOff() bool { return n.election.Unanswered(n.now) }
 

@@ -358,6 +358,15 @@ func (n namesHost) Lasting(ctx context.Context) ([]wire.Keeper, bool, error) {
 	return machines, absent, nil
 }
 
+// Racks implements names.Host.
+func (n namesHost) Racks(ctx context.Context) (map[wire.Addr]string, error) {
+	var racks map[wire.Addr]string
+	if err := n.loop.CallWithin(ctx, func() { racks = n.core.Racks() }); err != nil {
+		return nil, err
+	}
+	return racks, nil
+}
+
 // Complete implements names.Host. A file behind a secret query has no pull by identifier, so its digits name nothing.
 func (n namesHost) Complete(prefix string, credential listings.Credential) []manifest.Hash {
 	if n.listings.AwaitSaves() != nil {

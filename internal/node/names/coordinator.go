@@ -158,10 +158,16 @@ func (c *coordinator) place(ctx context.Context, _ wire.Link, query *wire.PlaceC
 	if err := c.countMembers(ctx); err != nil {
 		return reply, err
 	}
+	racks, err := c.host.Racks(ctx)
+	if err != nil {
+		return reply, call.ErrNoCoordinator
+	}
+	// A large site's register replaces an absent voter at once. But it may have a voter that a new coordinator has no record of.
+	maps.Copy(racks, c.replica.Racks())
 	index := c.index()
 	reply.Keepers = index.Having(query.Key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled, wire.CopyCached)
 	reply.Candidates = index.CandidatesBy(query.Key, query.Beside, query.Hints)
-	reply.Apart = c.absentRack(reply.Candidates, query.Beside)
+	reply.Apart = c.absentRack(racks, reply.Candidates, query.Beside)
 	asked := map[wire.Addr]bool{}
 	for _, addr := range query.Except {
 		asked[addr] = true
@@ -197,7 +203,8 @@ func shortlist(candidates []wire.Keeper, best int, beside wire.Keeper, asked map
 func inOtherRack(a, b wire.Keeper) bool { return a.Site == b.Site && a.Rack != b.Rack }
 
 // absentRack returns a lasting machine that is not dead, from a rack that has neither a keeper nor any of the candidates.
-func (c *coordinator) absentRack(candidates []wire.Keeper, keeper wire.Keeper) wire.Addr {
+// It changes racks, which has those of the lasting machines.
+func (c *coordinator) absentRack(racks map[wire.Addr]string, candidates []wire.Keeper, keeper wire.Keeper) wire.Addr {
 	if !c.replica.Status().Lasting && !slices.ContainsFunc(candidates, func(node wire.Keeper) bool { return node.Makeshift }) {
 		return wire.Addr{} // The site has only spot machines, and none of those would do.
 	}
@@ -206,16 +213,19 @@ func (c *coordinator) absentRack(candidates []wire.Keeper, keeper wire.Keeper) w
 	c.mu.Unlock()
 	// Only a majority declares members dead. Voters that can go on without one wait as long as that would.
 	outwaited := !site.Majority && min(time.Since(outnumbered), time.Since(c.began)) > c.cfg.DeadAfter && c.replica.Status().Leader.IsValid()
-	racks := c.replica.Racks()
+	covered := map[string]bool{}
+	for _, node := range append(slices.Clip(candidates), keeper) {
+		if delete(racks, node.Addr); node.Site == c.cfg.Site {
+			covered[node.Rack] = true
+		}
+	}
 	c.guard.Lock()
 	defer c.guard.Unlock()
 	for _, addr := range site.Members {
 		if _, lately := c.missed[addr]; outwaited && !lately {
 			continue
 		}
-		rack, registered := racks[addr]
-		standsIn := func(node wire.Keeper) bool { return node.Addr == addr || node.Site == c.cfg.Site && node.Rack == rack }
-		if registered && !standsIn(keeper) && !slices.ContainsFunc(candidates, standsIn) {
+		if rack, known := racks[addr]; known && !covered[rack] {
 			return addr
 		}
 	}

@@ -324,6 +324,16 @@ func (m *machine) Lasting(context.Context) (machines []wire.Keeper, absent bool,
 	return machines, absent || len(m.side) < len(m.roster), nil
 }
 
+func (m *machine) Racks(context.Context) (map[wire.Addr]string, error) {
+	racks := map[wire.Addr]string{}
+	for _, other := range get(m, &m.roster) {
+		if s := get(other, &other.Service); !other.config.Spot && (s == nil || !s.Drained()) {
+			racks[other.config.Self] = other.config.Rack
+		}
+	}
+	return racks, nil
+}
+
 func (m *machine) Present(context.Context) ([]wire.Addr, error) { return addrsOf(get(m, &m.side)), nil }
 
 func (m *machine) Has(some []source.Entry) bool {

@@ -97,6 +97,8 @@ type Host interface {
 	// Lasting returns the addresses and racks of the lasting members that are present, and whether any member is absent.
 	// Only a coordinator knows them.
 	Lasting(ctx context.Context) (machines []wire.Keeper, absent bool, _ error)
+	// Racks returns those of the lasting members that are not drained, present or not. Only a coordinator knows them.
+	Racks(ctx context.Context) (map[wire.Addr]string, error)
 	// Present returns all the members that are. Only a coordinator knows them.
 	Present(ctx context.Context) ([]wire.Addr, error)
 	// Keepers returns the present members that have copies, by their statuses. Only a coordinator knows them.

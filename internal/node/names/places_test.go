@@ -393,3 +393,51 @@ func TestADrainedMachineDoesNotHideThatTheRestAreFull(t *testing.T) {
 		}
 	})
 }
+
+// In a site of over 63 lasting machines, another takes an absent voter's place at once.
+func TestAPublishWaitsForAnAbsentRackThatHasLeftTheRegister(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 5)
+		site[3].config.Rack = "apart"
+		f.start(site...)
+		f.agree(site[:4], site[:4]...)
+		f.kill(site[3])
+		f.agree(site, slices.Concat(site[:3], site[4:])...)
+		if status, _ := site[0].Status(); slices.Contains(status.Voters, site[3].config.Self) {
+			t.Fatalf("the voters are %v", status.Voters)
+		}
+		if f.publish(site[1], "v1") == nil {
+			t.Fatal("it has settled for one rack")
+		}
+		rest := slices.Concat(site[:3], site[4:])
+		f.agree(rest, rest...)
+		f.mustPublish(site[1], "v1")
+	})
+}
+
+func TestAStalledKeeperThatRecoversDoesNotEndTheWaitForAnotherRack(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site, thawed := f.addSite("here", 5), make(chan struct{})
+		apart, publisher := site[3], site[4]
+		apart.config.Rack, publisher.config.Spot = "apart", true
+		var stalling atomic.Bool
+		for _, m := range site[:3] {
+			m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+				if stalling.CompareAndSwap(false, true) {
+					pause(ctx, time.Hour, thawed)
+				}
+				return ctx.Err()
+			}
+		}
+		f.boot(site...)
+		f.kill(apart)
+		defer time.AfterFunc(stallTime+15*time.Second, func() { close(thawed) }).Stop()
+		if f.publish(publisher, "v1") == nil || len(site[0].tagged("v1")) > 0 {
+			t.Errorf("the tag is bound with copies on %v, in one rack", addrsOf(keepersOf(site)))
+		}
+	})
+}

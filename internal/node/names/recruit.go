@@ -65,6 +65,8 @@ type recruiter struct {
 	// twoRacks is set if one rack will not do while the site has another. Settled is the node with which it had to, until reconsider.
 	twoRacks bool
 	settled  *wire.Keeper
+	// sawAbsentRack is set once the coordinator has named a rack that does not answer, which the register need not have.
+	sawAbsentRack bool
 }
 
 // failure is why a node did not become a keeper.
@@ -272,6 +274,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 func (r *recruiter) preferOtherRack(near wire.Keeper, absent wire.Addr) (_ wire.Keeper, now bool) {
 	if absent.IsValid() {
 		clear(r.askedAgain)
+		r.sawAbsentRack = true
 		r.say(fmt.Sprintf("%s needs a copy in another rack, and %s does not answer; bring it back, or run `kettle give-up` if it is lost",
 			r.binding, absent))
 		return near, false
@@ -297,7 +300,7 @@ func (r *recruiter) reconsider(count int) {
 	}
 	pair := append([]wire.Keeper{r.asKeeper()}, r.chosen...)[count-1:]
 	isOther := func(rack string) bool { return rack != pair[0].Rack }
-	if registry.SameRack(pair[0], pair[1]) && slices.ContainsFunc(slices.Collect(maps.Values(r.replica.Racks())), isOther) {
+	if registry.SameRack(pair[0], pair[1]) && (r.sawAbsentRack || slices.ContainsFunc(slices.Collect(maps.Values(r.replica.Racks())), isOther)) {
 		r.chosen, r.settled = r.chosen[:count-1], &pair[1]
 		delete(r.failed, r.settled.Addr)
 	}
