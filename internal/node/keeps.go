@@ -53,7 +53,10 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 	if err != nil {
 		return outcome, err
 	}
-	if len(kept) == 0 {
+	if len(kept) == 0 { // No wait would end a refusal, so that comes first.
+		if err := n.names.AwaitKeepers(ctx, &outcome, waiting); err != nil {
+			return outcome, err
+		}
 		return outcome, n.announceDrain(ctx, waiting)
 	}
 	var left []string

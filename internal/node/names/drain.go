@@ -23,8 +23,8 @@ var (
 		"start another lasting machine, or restart this daemon with --spot if the fleet is to have none")
 )
 
-// Drain returns once no published release depends on this node, with those that it has handed over. From the call until
-// one with undo, and across restarts, the node takes on no release and lets no other node give one up on its word.
+// Drain returns once no published release is known to depend on this node, with those that it has handed over. AwaitKeepers must follow.
+// From the call until one with undo, and across restarts, the node takes on no release and lets no other node give one up on its word.
 func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason string)) (outcome Outcome, _ error) {
 	if undo {
 		return outcome, s.copies.setDrained(false)
@@ -53,9 +53,6 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 		case needed:
 			outcome.Bindings = append(outcome.Bindings, b)
 		}
-	}
-	if err := s.awaitKeepers(ctx, &outcome, waiting); err != nil {
-		return outcome, err
 	}
 	if s.replica.Status().Founded { // Otherwise this machine is on no register.
 		d, err = s.awaitRelief(ctx, waiting)

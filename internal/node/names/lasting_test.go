@@ -26,7 +26,11 @@ func (f *fleet) addMixedSite(name string, lasting, spot int) []*machine {
 func (f *fleet) drainSaying(m *machine) (said string, err error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
-	_, err = m.Drain(ctx, false, func(reason string) { said = reason })
+	say := func(reason string) { said = reason }
+	outcome, err := m.Drain(ctx, false, say)
+	if err == nil {
+		err = m.AwaitKeepers(ctx, &outcome, say)
+	}
 	return said, err
 }
 

@@ -32,9 +32,7 @@ func (f *fleet) wantWaitFor(m *machine, lost ...*machine) {
 
 // drainBriefly gives up after a minute.
 func (f *fleet) drainBriefly(m *machine) error {
-	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
-	defer cancel()
-	_, err := m.Drain(ctx, false, func(string) {})
+	_, err := f.drainSaying(m)
 	return err
 }
 

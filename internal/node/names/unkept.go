@@ -39,9 +39,9 @@ func (c *coordinator) unkept() (keys []uint64) {
 	return keys
 }
 
-// awaitKeepers returns once each release that has no keeper now has one, has ended, or is known not to depend on this node. It adds
-// those that it hands over to the outcome.
-func (s *Service) awaitKeepers(ctx context.Context, outcome *Outcome, waiting func(reason string)) error {
+// AwaitKeepers ends a drain. It returns once each release that has no keeper now has one, has ended, or is known not to depend
+// on this node. It adds those that it hands over to the outcome.
+func (s *Service) AwaitKeepers(ctx context.Context, outcome *Outcome, waiting func(reason string)) error {
 	var awaited []uint64
 	for first := true; ; first = false {
 		var reply wire.KeeperList
