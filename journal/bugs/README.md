@@ -51,6 +51,13 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An update that kept old matrices](an-update-that-kept-old-matrices.md)
 - [Half a model, or its old form](half-a-model-or-its-old-form.md)
 - [Plugins that chose other files](plugins-that-chose-other-files.md)
+- [A drain passed the last copy of a release under other paths](a-drain-passed-the-last-copy-under-other-paths.md)
+- [A keeper that had lost its record and its receipt dropped a release](a-keeper-lost-its-record-and-its-receipt.md)
+- [A publish did not wait for an absent rack](a-large-site-published-into-one-rack.md)
+- [A rollout that wiped its machines lost the quorum](a-wiped-voter-was-ready-too-soon.md)
+- [Backups of most voters bound a tag again](backups-of-most-voters-rebound-a-tag.md)
+- [Each share added a pair of machines that would lose the release](each-share-added-a-fatal-pair.md)
+- [Spot machines stood in for lasting ones](spot-machines-stood-in-for-lasting-ones.md)
 
 ## Found after 0.2.0
 
