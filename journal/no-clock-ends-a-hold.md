@@ -21,6 +21,6 @@ Any sign of life outranks an empty group, since a login can move a worker to ano
 **What it costs.** Where the daemon sees neither sign, the room stays taken, where it used to come back after an hour. The next job exits 6 and names `unhold`. That covers a daemon in a container with a view of only its
 own group, and containers on version 1. Version 1 was left out: it has no one tree, and no file that speaks for a whole subtree.
 
-**Still a clock.** A hold whose record is lost lasts a week. That stands in for the lost time of a `kettle path --hold`. Its jobs are known by their lock files, and outlast the week.
+**Still a clock.** A hold whose record is lost lasts a week. That stands in for the lost time of a `kettle path --hold`. Its jobs are known by their lock files, and outlast the week. [That clock has since gone too](bugs/a-clock-ended-a-hold-without-a-record.md).
 
 **Tests.** `TestAContainersJobThatIsKilledWholeFreesItsRoom` runs a real job in a PID namespace and a group of its own. `TestAJobWhoseEndNobodySawIsHeldUntilUnhold` and `TestAWorkerWithoutAKeyringKeepsItsFolder` cover the rest.

@@ -130,7 +130,7 @@ func (d *Draft) checkNothingAdded() error {
 			return nil
 		case err != nil:
 			return vfs.Problem(err)
-		case e.IsDir() && d.dirs[path], e.Type().IsRegular() && d.files[path]:
+		case e.IsDir() && d.dirs[path], d.files[path] && (e.Type().IsRegular() || isWithdrawn(path)):
 			return nil
 		case e.IsDir() && e.Name() == "__pycache__": // Python makes that of the release's own code, for each job that imports it.
 			return fs.SkipDir
@@ -160,8 +160,9 @@ func (s *Set) join(id string, uid int, release inventory.Release, repeats map[st
 		s.count(release, 1)
 	}
 	if h.drafts++; h.drafts == 1 {
-		h.filling, h.Repeats = &filling{editors: map[string]int{}}, repeats
+		h.Repeats = repeats
 	}
+	h.startFilling()
 	return h, nil
 }
 
@@ -295,7 +296,6 @@ func (d *Draft) keep() (folder string, lock *os.File, err error) {
 func (d *Draft) Close() {
 	d.set.changing.Lock()
 	defer d.set.changing.Unlock()
-	if d.hold.drafts--; d.hold.drafts == 0 {
-		d.hold.filling = nil
-	}
+	d.hold.drafts--
+	d.hold.endFilling()
 }

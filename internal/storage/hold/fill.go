@@ -50,6 +50,32 @@ type place struct {
 	checkedAt time.Time
 }
 
+// startFilling and endFilling follow a change in the number of a hold's drafts or menders. The caller holds Set.changing.
+func (h *hold) startFilling() {
+	if h.filling == nil {
+		h.filling = &filling{editors: map[string]int{}}
+	}
+}
+
+func (h *hold) endFilling() {
+	if h.drafts+h.menders == 0 {
+		h.filling = nil
+	}
+}
+
+// takeTurn waits until no other draft is working on a path. The caller must call endTurn.
+func (d *Draft) takeTurn(ctx context.Context, path string) (*place, error) {
+	found, _ := d.filling.places.LoadOrStore(path, &place{turn: make(chan struct{}, 1)})
+	select {
+	case found.(*place).turn <- struct{}{}:
+		return found.(*place), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (p *place) endTurn() { <-p.turn }
+
 // placing is one call of Put, while it has its place's turn.
 type placing struct {
 	*Draft
@@ -69,14 +95,12 @@ func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, verified
 	if e.Key.Size == 0 { // Keep makes it.
 		return "", nil
 	}
-	found, _ := d.filling.places.LoadOrStore(e.Path, &place{turn: make(chan struct{}, 1)})
-	p := placing{Draft: d, place: found.(*place), entry: e, id: id, verified: verified}
-	select {
-	case p.turn <- struct{}{}:
-		defer func() { <-p.turn }()
-	case <-ctx.Done():
-		return "", ctx.Err()
+	at, err := d.takeTurn(ctx, e.Path)
+	if err != nil {
+		return "", err
 	}
+	defer at.endTurn()
+	p := placing{Draft: d, place: at, entry: e, id: id, verified: verified}
 	if p.data, err = d.set.store.OpenData(stored); err != nil {
 		return "", vfs.Problem(err)
 	}
@@ -122,6 +146,9 @@ func (p placing) put(ctx context.Context, link bool) (_ string, err error) {
 	}
 	if err == nil {
 		err = p.name(final, func() error { return os.Rename(next, final) })
+	}
+	if err == nil {
+		removeIfAny(p.hold.asidePath(p.entry.Path))
 	}
 	if copied && refusal != nil {
 		return refusal.Error(), vfs.Problem(err)

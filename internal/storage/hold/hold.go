@@ -57,9 +57,9 @@ type hold struct {
 	unseen bool
 	// spentLocks are the lock files of jobs that are no longer counted.
 	spentLocks []string
-	// drafts counts the callers who are filling the folder.
-	drafts  int
-	filling *filling
+	// drafts counts the callers who are filling the folder, and menders those who are checking or repairing it.
+	drafts, menders int
+	filling         *filling
 }
 
 // Set is all the holds of a node. It is safe for concurrent use.
@@ -79,10 +79,13 @@ type Set struct {
 	holds    map[string]*hold
 	scanned  bool
 
-	mu   sync.Mutex // guards the counts of holds below; never held during I/O
-	keys map[source.Key]int
+	mu   sync.Mutex         // guards the next two; never held during I/O
+	keys map[source.Key]int // counts the holds of each
+	// doubts has the files of which a held copy may be bad, each with its last record. Doubted wakes Guard.
+	doubts  map[source.Key]*storage.Record
+	doubted chan struct{}
 
-	stuckOperators, stuckUsers atomic.Int64
+	stuckOperators, stuckUsers, lost atomic.Int64
 }
 
 // Open reads the holds in a data folder.
@@ -91,6 +94,7 @@ func Open(data string, store *storage.Store, makeRoom func(context.Context, int6
 		dir: filepath.Join(data, Folder), store: store, makeRoom: makeRoom, log: log,
 		copying: semaphore.NewWeighted(maxCopying), readers: storage.NewReaders(), drafter: storage.NewDrafter(descriptors.PassedFiles()),
 		added: make(chan struct{}, 1), holds: map[string]*hold{}, keys: map[source.Key]int{},
+		doubts: map[source.Key]*storage.Record{}, doubted: make(chan struct{}, 1),
 	}
 	_ = s.scan() // List tries again.
 	return s
@@ -140,10 +144,17 @@ func (s *Set) List() (holds []inventory.Held) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	_ = s.scan() // The next call tries again.
+	var lost int64
+	defer func() { s.lost.Store(lost) }()
 	for _, id := range slices.Sorted(maps.Keys(s.holds)) {
 		h := s.holds[id]
 		if h.unread {
 			_ = s.load(h) // likewise
+		}
+		if h.isLost() && h.isDeleted() {
+			h.term = term{}
+		} else if h.isLost() {
+			lost++
 		}
 		running, unseen := h.surveyJobs()
 		if unseen && !h.unseen {
@@ -159,7 +170,9 @@ func (s *Set) List() (holds []inventory.Held) {
 		}
 		inDoubt := h.unread || h.VolumesLost && h.forVolumes()
 		if !state.Running && !state.Unseen && state.Volumes == 0 && state.Until.IsZero() && !inDoubt {
-			s.remove(id)
+			if h.menders == 0 {
+				s.remove(id)
+			}
 			continue
 		}
 		holds = append(holds, inventory.Held{Hold: state, ID: id, Release: h.Release})
@@ -177,7 +190,7 @@ func (s *Set) List() (holds []inventory.Held) {
 func (s *Set) Expire(ctx context.Context) {
 	for ctx.Err() == nil {
 		var next <-chan time.Time
-		if len(s.List()) > 0 {
+		if s.List(); s.any() {
 			next = time.After(expiryPause)
 		}
 		select {
@@ -186,6 +199,12 @@ func (s *Set) Expire(ctx context.Context) {
 		case <-next:
 		}
 	}
+}
+
+func (s *Set) any() bool {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	return len(s.holds) > 0
 }
 
 // EndTime makes a hold's time run out now. It also ends the jobs that have lost their guards. Volumes, and jobs that have their

@@ -20,8 +20,20 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// doubtLife stands in for the lost time of a hold whose record is missing or beyond repair. Its jobs are still known by their locks.
-const doubtLife = 7 * 24 * time.Hour
+// lostTerm stands in for the time of a hold whose record is missing or beyond repair. Its jobs are still known by their locks. A
+// `kettle path` may have asked for any time, so no clock ends what may be one.
+func (h *hold) lostTerm() term {
+	if h.forVolumes() || strings.HasPrefix(filepath.Base(h.dir), mountedPrefix) {
+		return newTerm(7 * 24 * time.Hour)
+	}
+	return newTerm(longestTerm)
+}
+
+// isLost reports whether a hold's record was lost, and nobody has asked for its folder since.
+func (h *hold) isLost() bool { return len(h.Release.Paths) == 0 && !h.Until.IsZero() }
+
+// Lost returns how many holds have lost their records. It does no I/O.
+func (s *Set) Lost() int { return int(s.lost.Load()) }
 
 // record is what the disk says about a hold. It is kept twice, so that a flipped bit loses nothing.
 type record struct {
@@ -56,11 +68,17 @@ func (s *Set) load(h *hold) error {
 	switch {
 	case missing && h.isEmpty(): // A crash came before its first record, which comes before its first file.
 	case err != nil:
-		r = record{term: newTerm(doubtLife), VolumesLost: true}
-		s.log.Error("a hold's record is damaged or missing; hold its release again, or its folder will be removed unless it is mounted",
-			"folder", h.dir, "at", r.Until)
+		r = record{term: h.lostTerm(), VolumesLost: true}
 	}
 	h.record, h.unread, h.saved = r, false, err == nil
+	if h.isLost() {
+		if term := h.lostTerm(); term.Most == longestTerm { // An earlier release gave it a week.
+			h.term, h.stale = term, true
+		}
+		s.lost.Add(1)
+		s.log.Error("a hold's record is damaged or missing, and its folder stays; hold its release again, or delete the folder as root",
+			"folder", h.dir)
+	}
 	s.count(r.Release, 1)
 	if r.Release.Private { // A backup may have been restored without its modes, or without its ACLs.
 		if err := vfs.AdmitUser(h.dir, r.UID); err != nil {
@@ -93,6 +111,12 @@ func (h *hold) readmit() {
 func (h *hold) hasLostRecord() bool {
 	_, err := os.Lstat(filepath.Join(h.dir, recordName))
 	return errors.Is(err, fs.ErrNotExist)
+}
+
+// isDeleted reports whether a hold's folder is known to be gone.
+func (h *hold) isDeleted() bool {
+	_, err := os.Lstat(h.dir)
+	return errors.Is(err, fs.ErrNotExist) || h.isEmpty()
 }
 
 // isEmpty reports whether a hold's subfolder is known to have no folder of a release.

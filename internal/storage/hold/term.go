@@ -18,11 +18,14 @@ type term struct {
 	Most time.Duration `json:"most,omitempty"`
 }
 
+// longestTerm keeps every sum from overflowing.
+const longestTerm = 100 * 365 * 24 * time.Hour
+
 func newTerm(length time.Duration) term {
 	if length <= 0 {
 		return term{}
 	}
-	length = min(length, 100*365*24*time.Hour) // so that no sum overflows
+	length = min(length, longestTerm)
 	return term{Until: time.Now().Add(length).Round(0), Boot: thisBoot(), Uptime: vfs.Uptime() + length, Most: length}
 }
 

@@ -1,0 +1,44 @@
+package hold
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// folder returns where a hold's files are.
+func (h *hold) folder() string {
+	folder := MountSource(filepath.Join(h.dir, "any"))
+	if !strings.HasPrefix(filepath.Base(h.dir), mountedPrefix) {
+		entries, _ := os.ReadDir(h.dir) // Its files then count as missing.
+		for _, e := range entries {
+			if !strings.HasPrefix(e.Name(), ".") {
+				folder = filepath.Join(h.dir, e.Name())
+			}
+		}
+	}
+	return folder
+}
+
+// files returns the key of each path of a hold. The caller holds Set.changing.
+func (h *hold) files() map[string]source.Key {
+	files := map[string]source.Key{}
+	maps.Copy(files, h.Repeats)
+	for key, path := range h.Release.Paths {
+		files[path] = key
+	}
+	return files
+}
+
+// filled returns a hold and its files, unless it has ended or is being filled.
+func (s *Set) filled(id string) (*hold, map[string]source.Key) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if h := s.holds[id]; h != nil && h.drafts == 0 {
+		return h, h.files()
+	}
+	return nil, nil
+}
