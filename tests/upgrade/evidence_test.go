@@ -10,7 +10,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAnOldGrantIsNoProofForACopyOfAHistory(t *testing.T) {
@@ -79,7 +78,9 @@ func TestAnOldAdditionThatWasListedAgainIsKeptIfItsMarkIsOld(t *testing.T) {
 }
 
 func TestAnOldAdditionThatWasListedAgainIsKeptIfItsMarkWasCopiedLast(t *testing.T) {
-	knownissue.Expect(t, leftAsCache(relistedAddition(cluster.New(t, 0), "marks")))
+	if err := leftAsCache(relistedAddition(cluster.New(t, 0), "marks")); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAPrivateAdditionThatTwoConversionsLeftAsCacheIsKept(t *testing.T) {

@@ -161,7 +161,8 @@ func listedAdditions(f Folder, items []catalog.Item) (entries []kept.Entry) {
 //
 // The format file was written at the last conversion, or when the folder was made. A copy without times only makes that seem
 // later, and leaves the date inside a listing alone. A listing's date moves if the same files are added again, so the dates of
-// the largest file and of its mark must agree. A pull may move the file's date, and never moves the mark's.
+// the largest file and of its mark must agree. A pull may move the file's date, and never moves the mark's. A mark that is older
+// than the listing shows that the file was here before that listing was made.
 func addedLate(f Folder) func(catalog.Item, []source.Key) bool {
 	raised, err := f.FS.Stat(filepath.Join(f.Data, "store", "format"))
 	marks := sync.OnceValue(func() map[string]time.Time { return markDates(f) })
@@ -170,7 +171,7 @@ func addedLate(f Folder) func(catalog.Item, []source.Key) bool {
 			return false
 		}
 		largest := slices.MaxFunc(stored, func(a, b source.Key) int { return cmp.Compare(a.Size, b.Size) })
-		if marked, found := marks()[largest.String()]; found && marked.Before(raised.Modified) {
+		if marked, found := marks()[largest.String()]; found && marked.Before(item.Taken) {
 			return false
 		}
 		file, err := f.FS.Stat(f.Store.Path(largest))
