@@ -121,8 +121,8 @@ func (d *daemon) serve(ctx context.Context) error {
 	}
 	_ = settings.Record() // A full disk must not keep a daemon from starting.
 	cfg.Fault = d.fault
-	n, err := node.Open(cfg)
-	if err != nil {
+	n, err := openNode(ctx, cfg)
+	if n == nil {
 		return err
 	}
 
@@ -137,6 +137,32 @@ func (d *daemon) serve(ctx context.Context) error {
 	}
 	log.Info("stopped")
 	return nil
+}
+
+// openNode is node.Open, which can take minutes. If ctx has ended and that does not follow soon, it returns neither a node nor an
+// error, and the process must exit. A start is as safe to cut off as a crash is.
+func openNode(ctx context.Context, cfg node.Config) (*node.Node, error) {
+	const patience = 3 * time.Second
+	type result struct {
+		node *node.Node
+		err  error
+	}
+	opened := make(chan result, 1)
+	go func() {
+		n, err := node.Open(cfg)
+		opened <- result{n, err}
+	}()
+	for stop, late := ctx.Done(), (<-chan time.Time)(nil); ; {
+		select {
+		case r := <-opened:
+			return r.node, r.err
+		case <-stop:
+			stop, late = nil, time.After(patience)
+		case <-late:
+			cfg.Log.Info("stopped before the data folder was open")
+			return nil, nil
+		}
+	}
 }
 
 // claim takes the data folder, from an embedded node if need be.

@@ -64,13 +64,18 @@ func (c *Cluster) freeAddresses(home string) (listen, endpoint string) {
 
 // Boot starts the daemon, again after Kill.
 func (n *Node) Boot() {
+	n.Launch()
+	n.c.Await("the daemon answers", func() bool { return n.Start("kettle", "status", "--data", n.Data)().Code == 0 })
+}
+
+// Launch is Boot, but does not wait.
+func (n *Node) Launch() {
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	n.c.Must(err)
 	defer func() { _ = log.Close() }()
 	n.process = n.Command("kettle", serveargs.KeepLast(n.args)...)
 	n.process.Stdout, n.process.Stderr = log, log
 	n.c.Must(n.process.Start())
-	n.c.Await("the daemon answers", func() bool { return n.Start("kettle", "status", "--data", n.Data)().Code == 0 })
 }
 
 // Kill ends the daemon without warning.
