@@ -52,9 +52,22 @@ func (i Item) Parts() (ids []manifest.Hash) {
 
 // All yields every listing, private ones included, newest first. It reads them
 // one at a time, and the loop may call the catalog's other methods.
-func (c *Catalog) All() iter.Seq[Item] {
+func (c *Catalog) All() iter.Seq[Item] { return c.items(func(summary) bool { return true }) }
+
+// AllOf is All for either the private listings or the public ones.
+func (c *Catalog) AllOf(private bool) iter.Seq[Item] {
+	return c.items(func(s summary) bool { return s.private == private })
+}
+
+// Holding is All for the listings within which something may have an identifier.
+func (c *Catalog) Holding(id manifest.Hash) iter.Seq[Item] {
+	return c.items(func(s summary) bool { return s.mayHold(id) })
+}
+
+// items is All for the listings whose summaries accept chooses. It decodes no others.
+func (c *Catalog) items(accept func(summary) bool) iter.Seq[Item] {
 	return func(yield func(Item) bool) {
-		for _, found := range c.everything() {
+		for _, found := range c.matching(accept) {
 			if item, ok := c.item(found.at); ok && !yield(item) {
 				return
 			}
@@ -159,11 +172,15 @@ func (c *Catalog) matching(accept func(summary) bool) []match {
 	c.readGroups()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	all := map[address]summary{}
+	chosen := map[address]summary{}
 	for _, group := range c.groups {
-		maps.Copy(all, group)
+		for at, s := range group {
+			if accept(s) {
+				chosen[at] = s
+			}
+		}
 	}
-	return rank(all, func(s summary) (time.Time, bool) { return s.taken, accept(s) })
+	return rank(chosen, func(s summary) (time.Time, bool) { return s.taken, true })
 }
 
 func (c *Catalog) item(at address) (Item, bool) {

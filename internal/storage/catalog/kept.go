@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -12,10 +13,16 @@ import (
 
 // Copy is all that the catalog knows about one listing. Whoever cannot afford to lose the listing saves a copy as JSON,
 // and gives it to [Catalog.Keep].
-type Copy struct{ record }
+type Copy struct {
+	record
+	// summary is worked out once, since each change to what is kept gives all the copies to Keep again.
+	summary func() summary
+}
+
+func newCopy(r record) Copy { return Copy{r, sync.OnceValue(func() summary { return summarise(r) })} }
 
 // Copy returns a copy of an item that All yielded.
-func (i Item) Copy() Copy { return Copy{i.record} }
+func (i Item) Copy() Copy { return newCopy(i.record) }
 
 // Chosen returns the files that a pull on this node has asked for, whether or not it got them from the node.
 func (c Copy) Chosen() []source.Entry {
@@ -28,10 +35,12 @@ func (c Copy) Chosen() []source.Entry {
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (c *Copy) UnmarshalJSON(text []byte) error {
-	if err := json.Unmarshal(text, &c.record); err != nil {
+	var r record
+	if err := json.Unmarshal(text, &r); err != nil {
 		return err
 	}
-	return c.record.check()
+	*c = newCopy(r)
+	return r.check()
 }
 
 type keptRecord struct {
@@ -44,7 +53,7 @@ type keptRecord struct {
 func (c *Catalog) Keep(copies []Copy) {
 	kept := make([]keptRecord, len(copies))
 	for i, one := range copies {
-		kept[i] = keptRecord{one.record, summarise(one.record)}
+		kept[i] = keptRecord{one.record, one.summary()}
 	}
 	c.kept.Store(&kept)
 }

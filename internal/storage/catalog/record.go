@@ -57,7 +57,7 @@ func newRecord(target source.Target, l source.Listing, ids map[string]manifest.H
 		r.Revisions = map[string]time.Time{revisionOf(target): l.Taken}
 	}
 
-	var sealed []string
+	var sealed, delivered []string
 	for _, file := range l.Files {
 		id, given := ids[file.Path]
 		if given && (!rooted(file) || id.IsZero()) {
@@ -70,6 +70,12 @@ func newRecord(target source.Target, l source.Listing, ids map[string]manifest.H
 		if !id.IsZero() {
 			r.IDs[file.Path] = id
 		}
+		if given && (!id.IsZero() || file.Key.Size == 0) {
+			delivered = append(delivered, file.Path)
+		}
+	}
+	if len(delivered) > 0 { // Roots are the weaker sign, since some listings come with them all.
+		sealed = delivered
 	}
 	slices.Sort(r.Awaited)
 	if len(sealed) > 0 && len(sealed) < len(l.Files) {
