@@ -4,6 +4,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
@@ -16,12 +17,5 @@ func (n *Node) Share(key source.Key, data *os.File, verified storage.Version, to
 	return n.store.Share(key, data, verified, to, link)
 }
 
-// Sealed returns the record of a file that is sealed on this node and matches.
-func (n *Node) Sealed(match func(storage.Record) bool) (storage.Record, bool) {
-	for _, r := range n.store.Inventory() {
-		if r.Sealed && match(r) {
-			return r, true
-		}
-	}
-	return storage.Record{}, false
-}
+// WithSum is [storage.Store.WithSum].
+func (n *Node) WithSum(sum manifest.Hash) (storage.Record, bool) { return n.store.WithSum(sum) }

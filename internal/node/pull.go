@@ -124,15 +124,16 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 
 // run delivers each file as it is granted, and shows the progress of the rest.
 func (p *pull) run(ctx context.Context, entries []source.Entry) error {
-	fit, err := p.passage(ctx, entries)
-	if err != nil {
-		return err
+	var fit []source.Key
+	groups, rest := divide(entries)
+	if len(groups) == 0 || !p.hasRoomForPacks(ctx, entries, groups) {
+		var err error
+		if fit, err = p.passage(ctx, entries); err != nil {
+			return err
+		}
+		groups, rest = nil, entries
 	}
-	asked, rest := time.Now(), entries
-	var groups [][]int
-	if len(fit) == 0 { // A pack would not pass through a store that is short of room.
-		groups, rest = divide(entries)
-	}
+	asked := time.Now()
 	p.queue = newFileQueue(rest, fit, p.isStored)
 	if err := p.gather(ctx, rest); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,6 +63,23 @@ func divide(entries []source.Entry) (groups [][]int, rest []source.Entry) {
 		rest = append(rest, entries[index])
 	}
 	return groups, rest
+}
+
+// hasRoomForPacks reports whether the store can have all of a pull's files at once, and the tables of their packs too. A pack would
+// not pass through a smaller store, and its tables could take the room that the last files need.
+func (p *pull) hasRoomForPacks(ctx context.Context, entries []source.Entry, groups [][]int) bool {
+	tables := source.Key{Kind: source.Pack}
+	for _, group := range groups {
+		if slices.ContainsFunc(group, func(index int) bool { return !p.isStored(entries[index].Key) }) {
+			tables.Size += pack.Overhead(len(group))
+		}
+	}
+	keys := source.Keys(entries)
+	if tables.Size > 0 {
+		keys = append(keys, tables)
+	}
+	fit, err := p.node.collector.Passage(ctx, keys)
+	return err == nil && len(fit) == 0
 }
 
 // startBulk begins the work on some groups, of which there may be none.

@@ -49,8 +49,11 @@ func FitsSize(size int64) bool { return size > 0 && size <= MaxFileSize }
 
 // Key returns the key of the pack.
 func (t Table) Key() source.Key {
-	return source.Key{Kind: source.Pack, Digest: sha256.Sum256(t.appendRows(nil)), Size: 2*t.Start() + t.Bytes()}
+	return source.Key{Kind: source.Pack, Digest: sha256.Sum256(t.appendRows(nil)), Size: Overhead(len(t)) + t.Bytes()}
 }
+
+// Overhead returns how many bytes a pack of so many files has beside their contents.
+func Overhead(files int) int64 { return 2 * int64(countLength+files*rowLength) }
 
 // Start returns the offset of the first file.
 func (t Table) Start() int64 { return int64(countLength + len(t)*rowLength) }

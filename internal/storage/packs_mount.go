@@ -199,6 +199,13 @@ func (s *Store) UnreadPacks() int {
 	return len(s.packs.unread)
 }
 
+// IsUnread reports whether a key is that of such a pack. It does no I/O.
+func (s *Store) IsUnread(key source.Key) bool {
+	s.packs.mu.RLock()
+	defer s.packs.mu.RUnlock()
+	return s.packs.unread[key] != ""
+}
+
 // RetryPacks reads the unread packs again, and stores their files. The error names each that still cannot be read.
 func (s *Store) RetryPacks() (err error) {
 	s.packs.mu.RLock()

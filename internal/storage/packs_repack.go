@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -15,8 +16,8 @@ import (
 // Invariant: a row leaves the disk only if its file has been removed, or has a durable copy that has just been read from the disk and
 // found right, or is cache and reads wrong. Any other row of which no right copy can be made keeps its whole pack.
 
-// BrokenPacks returns the packs that [Store.Repack] would shrink: those with a row whose file has been removed or has left it, and those
-// that have no file's data. With squeeze, any spare row counts. It does no I/O.
+// BrokenPacks returns the packs that [Store.Repack] would change: those with a row whose file has been removed or has left it, those
+// that have no file's data, and those with a bad table. With squeeze, any spare row counts. It does no I/O.
 func (s *Store) BrokenPacks(squeeze bool) []source.Key {
 	var empty, broken []source.Key // The empty ones go first, since the others need room.
 	for _, p := range s.packs.all() {
@@ -34,7 +35,7 @@ func (s *Store) wouldShrink(p *storedPack, squeeze bool) (shrinks, used bool) {
 	defer s.mu.Unlock()
 	s.packs.mu.Lock()
 	defer s.packs.mu.Unlock()
-	if !p.untidy && !squeeze || s.packs.unread[p.key] != "" {
+	if !p.untidy && !p.torn && !squeeze || s.packs.unread[p.key] != "" {
 		return false, false
 	}
 	used = p.isUsed()
@@ -46,7 +47,34 @@ func (s *Store) wouldShrink(p *storedPack, squeeze bool) (shrinks, used bool) {
 	for row := range p.slots {
 		shrinks = !slices.ContainsFunc(p.inRow(row), needed) || shrinks
 	}
-	return shrinks, used
+	return shrinks || p.torn, used
+}
+
+// CheckTables reads both tables of each pack from the disk, and has [Store.Repack] write again any pack with a bad one. Without either,
+// the next start would find none of its files.
+func (s *Store) CheckTables(ctx context.Context) {
+	for _, p := range s.packs.all() {
+		if ctx.Err() == nil && !s.hasTables(p) {
+			s.packs.mu.Lock()
+			p.torn = true
+			s.packs.mu.Unlock()
+		}
+	}
+}
+
+func (s *Store) hasTables(p *storedPack) bool {
+	data, err := s.fs.Open(s.packs.pathOf(p), vfs.Read)
+	if err != nil {
+		return false
+	}
+	defer data.Close()
+	data.Evict() // The cache can hide decay.
+	has := func(table []byte, offset int64) bool {
+		found := make([]byte, len(table))
+		n, _ := data.ReadAt(found, offset)
+		return bytes.Equal(found[:n], table)
+	}
+	return has(p.table.Head(), 0) && has(p.table.Tail(), p.key.Size-p.table.Start())
 }
 
 // Unfreed returns the size of the rows whose files have been removed. It does no I/O.
@@ -100,13 +128,14 @@ func (s *Store) Repack(key source.Key) error {
 	plan, err := s.planRepack(old)
 	s.packs.mu.Lock()
 	old.stuck = err != nil
+	torn, keepsAll := old.torn, len(plan.rows) == len(old.slots)
 	s.packs.mu.Unlock()
-	if err != nil || len(plan.rows) == len(old.slots) {
+	if err != nil || keepsAll && !torn {
 		return vfs.Problem(err)
 	}
 	if len(plan.rows) > 0 {
 		defer s.lendBallast()()
-		if err := s.moveOut(old, plan); err != nil {
+		if err := s.moveOut(old, plan); err != nil || keepsAll { // With the same table, the new pack has replaced the old.
 			return vfs.Problem(err)
 		}
 	}

@@ -54,7 +54,8 @@ type storedPack struct {
 	gitSlots []slot
 	// untidy is set if a row has departed or been displaced, and stuck if the last repacking had to keep a row that it could not copy.
 	untidy, stuck bool
-	gone          bool
+	// torn is set if one of its tables has read wrong, or not at all.
+	torn, gone bool
 }
 
 // slot is a row of a pack, as the copy of one key.
@@ -112,7 +113,7 @@ func (p *packRows) enter(key source.Key, path string, table pack.Table) *storedP
 			offset += file.Size
 		}
 	}
-	stored.path = path
+	stored.path, stored.torn = path, false
 	return stored
 }
 

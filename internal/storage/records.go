@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ type records struct {
 	byKey map[source.Key]packedRecord
 	// aliases are the sealed keys that do not state their content's SHA-256, by the key that would.
 	aliases map[source.Key][]source.Key
+	// sizes has the size of each sealed content, by the start of its SHA-256.
+	sizes map[uint64]int64
 	// files and bytes are totals, in which twins count once. Bytes leaves out the files whose data is a row, since the packs count those.
 	files  int
 	bytes  int64
@@ -47,7 +50,8 @@ func (p packedRecord) unpack(key source.Key) Record {
 
 func newRecords() records {
 	return records{
-		byKey: map[source.Key]packedRecord{}, aliases: map[source.Key][]source.Key{}, placed: func(source.Key) bool { return false },
+		byKey: map[source.Key]packedRecord{}, aliases: map[source.Key][]source.Key{}, sizes: map[uint64]int64{},
+		placed: func(source.Key) bool { return false },
 	}
 }
 
@@ -104,6 +108,9 @@ func (rs *records) count(content source.Key, p packedRecord, sign int) {
 	twins := rs.twins(content)
 	if len(twins) == 0 {
 		rs.files += sign
+		if delete(rs.sizes, prefixOf(p.sum)); sign > 0 && !p.sum.IsZero() {
+			rs.sizes[prefixOf(p.sum)] = content.Size
+		}
 	}
 	if !p.placed && !slices.ContainsFunc(twins, func(twin source.Key) bool { return !rs.byKey[twin].placed }) {
 		rs.bytes += int64(sign) * content.Size
@@ -121,6 +128,8 @@ func (rs *records) twins(content source.Key) []source.Key {
 	}
 	return keys
 }
+
+func prefixOf(sum manifest.Hash) uint64 { return binary.BigEndian.Uint64(sum[:]) }
 
 func contentKey(sum manifest.Hash, size int64) source.Key {
 	return source.Key{Kind: source.SHA256, Digest: sum, Size: size}

@@ -93,6 +93,8 @@ type Store struct {
 	OnNew func(source.Key)
 	// OnGone, if set, is called once nothing is stored under a key any more.
 	OnGone func(source.Key)
+	// OnDamage, if set, is called with the record that a file had, once it has stopped being sealed. It must not block.
+	OnDamage func(Record)
 	// OnTwin, if set, is called before a key is given the data that is stored under another. If it fails, the data is
 	// not given. Set it before any file is opened.
 	OnTwin    func(key, twin source.Key) error
@@ -190,14 +192,26 @@ func (s *Store) Record(key source.Key) (r Record, found bool) {
 // Inventory returns what the disk says it has, in key order, with the files of a pack in its place. It does no I/O.
 func (s *Store) Inventory() []Record {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	keys := s.keys()
+	s.mu.Unlock()
 	slices.SortFunc(keys, source.Key.Compare)
-	records := make([]Record, len(keys))
-	for i, key := range keys {
-		records[i] = s.records.byKey[key].unpack(key)
+	records := make([]Record, 0, len(keys))
+	for _, key := range keys {
+		if r, found := s.Record(key); found {
+			records = append(records, r)
+		}
 	}
 	return records
+}
+
+// WithSum returns the record of a sealed file that has some SHA-256. It does no I/O.
+func (s *Store) WithSum(sum manifest.Hash) (_ Record, found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range s.records.twins(contentKey(sum, s.records.sizes[prefixOf(sum)])) {
+		return s.records.byKey[key].unpack(key), true
+	}
+	return Record{}, false
 }
 
 // Keys returns the keys of all stored files. It does no I/O.
@@ -375,6 +389,9 @@ func (s *Store) setNeedsCopy(key source.Key, needs bool) {
 // remember puts a record in the inventory.
 func (s *Store) remember(r Record) {
 	s.mu.Lock()
+	if before := s.records.byKey[r.Key]; !r.Sealed && !before.sum.IsZero() && s.OnDamage != nil {
+		defer s.OnDamage(before.unpack(r.Key))
+	}
 	defer s.mu.Unlock()
 	if r.Sealed {
 		delete(s.needsCopy, r.Key)

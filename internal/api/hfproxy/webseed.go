@@ -8,7 +8,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
 // errNotSeeded is the answer both for a private file and for a missing one, so that callers cannot tell them apart.
@@ -24,7 +23,7 @@ func (x *exchange) serveWebseed(name string, rest []string) error {
 	id, _ := manifest.ParseHash(name)
 	// A file's torrent is named after its SHA-256, which clients may add once more.
 	if len(rest) == 0 || len(rest) == 1 && rest[0] == name {
-		record, ok := x.node.Sealed(func(r storage.Record) bool { return r.SHA256 == id })
+		record, ok := x.node.WithSum(id)
 		if !ok {
 			return errNotSeeded
 		}
@@ -42,7 +41,7 @@ func (x *exchange) serveWebseed(name string, rest []string) error {
 		return errNotSeeded
 	}
 	entry := listing.Files[i]
-	if _, ok := x.node.Sealed(func(r storage.Record) bool { return r.Key == entry.Key }); !ok {
+	if !x.node.Has(entry.Key) {
 		return errNotSeeded
 	}
 	if err := x.confirmPublic(id, listing); err != nil {

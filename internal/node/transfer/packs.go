@@ -21,11 +21,12 @@ func (s *openFiles) unpacked(pack source.Key, files []storage.Record) {
 }
 
 // owners returns the owners that go with a file's pieces. Those of an unpacked pack are its files', which may have changed since it
-// came. So it may not leave while it has the bytes of a file that has been removed, whose owners may have been forgotten.
+// came. So it may not leave while it has the bytes of a file that has been removed, whose owners may have been forgotten. Nor may it
+// while its files are unknown.
 func (s *openFiles) owners(key source.Key) (_ []access.Owner, mayLeave bool) {
 	files := s.store.Unpacked(key)
 	if files == nil {
-		return s.private.Owners(key), true
+		return s.private.Owners(key), key.Kind != source.Pack || !s.store.IsUnread(key)
 	}
 	return s.private.PackOwners(files), s.store.HasAll(files)
 }

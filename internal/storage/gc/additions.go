@@ -181,7 +181,7 @@ func (g *Collector) KeepAddition(ctx context.Context, l source.Listing, given ma
 					return err
 				}
 			}
-			listings := g.listingsOf(e.Release)[0]
+			listings := g.listingsOf(g.cfg.Catalog.Holding(id), e.Release)[0]
 			if e.Listings = listings.copies; offer != nil && len(e.Listings) == 0 {
 				return errcode.New(errcode.Disk, "cannot read the list of files again; check the health of the disk that holds %s", g.cfg.Data)
 			}

@@ -97,6 +97,7 @@ func New(cfg Config, host Host) *Collector {
 	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
 		return g.WithRoomFor(ctx, size, func() error { return cfg.Store.Spare(size) })
 	}, cfg.Log)
+	cfg.Store.OnDamage = g.holds.Doubt
 	g.storeLimits(cfg.Quota, cfg.KeepFree)
 	return g
 }
@@ -147,6 +148,7 @@ func (g *Collector) Patrol(ctx context.Context) {
 	guard.Go(func() { g.tidyCatalog(ctx) })
 	guard.Go(func() { g.cfg.Store.KeepIndex(ctx) })
 	guard.Go(func() { g.retryPacks(ctx) })
+	guard.Go(func() { g.holds.Guard(ctx, g.noteBadHold) })
 	for ctx.Err() == nil {
 		g.forgetEndedHolds()
 		pause := sweepPause
@@ -204,9 +206,13 @@ func (g *Collector) Warnings() (warnings []string) {
 		warnings = append(warnings, "saving over a delivered or added file would destroy a kept one, which the node has failed to copy; "+
 			"its log says which and why")
 	}
+	if lost := g.holds.Lost(); lost > 0 {
+		warnings = append(warnings, fmt.Sprintf("the records of %d held folders are lost, so those stay; the daemon's log names them, "+
+			"and root may delete each that nobody uses", lost))
+	}
 	for range g.damagedHolds.Range {
-		return append(warnings, "a file in a held folder has gone bad; `kettle verify` names the file, `kettle path` of that release "+
-			"repairs it, and another `kettle verify` ends this warning")
+		return append(warnings, "a file in a held folder has gone bad, and a job may have read it; it cannot be opened until the node "+
+			"has replaced it, which may need a `kettle path` of that release; the log names the file, and `kettle verify` then ends this warning")
 	}
 	return warnings
 }

@@ -43,6 +43,7 @@ func (g *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 	}
 	if err == nil && r.Action == inventory.Verify { // It takes long, and must not hold up eviction.
 		err = c.verify(ctx)
+		g.mendPacks(ctx)
 	}
 	if err == nil {
 		err = g.onDuty(ctx, c.divideSpace)

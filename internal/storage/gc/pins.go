@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -44,10 +45,10 @@ type listed struct {
 	public bool
 }
 
-// listingsOf returns those of each of some releases. It reads the catalog once.
-func (g *Collector) listingsOf(releases ...inventory.Release) []listed {
+// listingsOf returns those of each of some releases, among some items.
+func (g *Collector) listingsOf(items iter.Seq[catalog.Item], releases ...inventory.Release) []listed {
 	found := make([]listed, len(releases))
-	for item := range g.cfg.Catalog.All() {
+	for item := range items {
 		// Files that were added are kept under their own title, also while they are published under others.
 		titles := append(g.releasesOf(item), inventory.NewRelease(item.Listing, nil, item.ID))
 		for i, r := range releases {
@@ -67,7 +68,7 @@ func (c *chore) pin(ctx context.Context) (lacks error) {
 	}
 	var pins []kept.Entry
 	var files []source.Key
-	for i, listings := range c.listingsOf(c.chosen...) {
+	for i, listings := range c.listingsOf(c.cfg.Catalog.All(), c.chosen...) {
 		if r := c.chosen[i]; !r.Lost() {
 			pins = append(pins, c.newPin(r, listings.copies))
 			files = append(files, pins[len(pins)-1].Files...)

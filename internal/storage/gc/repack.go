@@ -48,6 +48,12 @@ func (g *Collector) repack(ctx context.Context, squeeze bool) {
 	}
 }
 
+// mendPacks writes again the packs whose tables have gone bad. The caller must not be on duty.
+func (g *Collector) mendPacks(ctx context.Context) {
+	g.cfg.Store.CheckTables(ctx)
+	_ = g.onDuty(ctx, func() error { g.repack(ctx, false); return nil }) // It fails only if ctx ends.
+}
+
 // squeezeFor returns the room that is short once no pack has a needless row, which costs less than any eviction. The caller is on duty.
 func (g *Collector) squeezeFor(ctx context.Context, shortage func() (evict.Room, error)) (evict.Room, error) {
 	short, err := shortage()

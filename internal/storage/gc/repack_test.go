@@ -9,6 +9,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/pack"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
@@ -81,4 +82,23 @@ func TestSecondCopiesGoBeforeAnyCache(t *testing.T) {
 			t.Errorf("the pull ends with %v, and leaves %d files", err, len(m.cfg.Store.Keys()))
 		}
 	})
+}
+
+func TestVerifyAndTheScrubWriteBadTablesAgain(t *testing.T) {
+	for _, read := range []func(m *machine){
+		func(m *machine) { m.run(inventory.Verify) },
+		func(m *machine) { m.CheckHolds(m.t.Context()) },
+	} {
+		onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+			table := m.pack(0, 4)
+			check(m.disk.RotBehindCache(m.cfg.Store.Path(table.Key()), 9))
+			check(m.disk.RotBehindCache(m.cfg.Store.Path(table.Key()), table.Key().Size-9))
+			read(m)
+			after := must(storage.Open(m.disk.Crash(1), "/store"))
+			defer after.Close()
+			if !after.HasAll(table) || !m.cfg.Store.HasAll(table) || m.cfg.Store.BrokenPacks(true) != nil {
+				t.Errorf("the next start finds %d files", len(after.Keys()))
+			}
+		})
+	}
 }

@@ -18,12 +18,20 @@ func (g *Collector) KeptFiles() []source.Key {
 	return slices.DeleteFunc(keys, func(key source.Key) bool { return !g.cfg.Store.IsSealed(key) })
 }
 
-// CheckHolds reads the files in held folders that are copies, and not links to the store's files.
+// CheckHolds reads the files in held folders that are copies, and not links to the store's files. It also reads the other
+// bytes that no stored file has: the tables of packs.
 func (g *Collector) CheckHolds(ctx context.Context) {
+	g.mendPacks(ctx)
 	for _, h := range g.holds.List() {
-		if paths, _ := g.checkHold(ctx, h.ID); len(paths) > 0 {
-			g.cfg.Log.Warn("a file in a held folder has gone bad, or cannot be read", "path", paths[0], "files", len(paths))
+		if paths, _ := g.holds.Check(ctx, h.ID); len(paths) > 0 {
+			g.noteBadHold(h.ID, paths[0])
 		}
+	}
+}
+
+func (g *Collector) noteBadHold(id, path string) {
+	if _, known := g.damagedHolds.Swap(id, nil); !known {
+		g.cfg.Log.Warn("a file in a held folder has gone bad, or cannot be read", "path", path)
 	}
 }
 
@@ -34,7 +42,7 @@ func (g *Collector) checkHold(ctx context.Context, id string) (damaged []string,
 		return nil, err
 	}
 	if len(damaged) > 0 {
-		g.damagedHolds.Store(id, nil)
+		g.noteBadHold(id, damaged[0])
 	} else {
 		g.damagedHolds.Delete(id)
 	}
