@@ -26,6 +26,31 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A pack that failed one read was never tried again](an-unread-pack-was-never-tried-again.md)
 - [Evicting packed files freed nothing on a full disk](evicting-packed-files-freed-nothing.md)
 - [Repacking copied a wrong read](repacking-copied-a-wrong-read.md)
+- [A deposed coordinator rewrote an order's versions](a-deposed-coordinator-rewrote-an-orders-versions.md)
+- [A host pattern selected the opposite machines](a-host-pattern-selected-the-opposite.md)
+- [A public piece was coded against a private base](a-public-piece-was-coded-against-a-private-base.md)
+- [A test that read files whole missed its deadline](a-test-that-read-files-whole.md)
+- [A pod got another tag after a reboot](a-volume-changed-its-tag-at-a-reboot.md)
+- [An offline job read an older `main`, and an online one moved `main` back](an-offline-job-read-an-old-main.md)
+- [A failed pull left an earlier marker beside two revisions](an-old-marker-stayed-beside-a-mix.md)
+- [An order followed another machine's hub](an-order-followed-another-hub.md)
+- [A growing file passed for a new version](a-growing-file-passed-for-a-new-version.md)
+- [A HEAD counted as access to a URL](a-head-counted-as-access-to-a-url.md)
+- [A plain notice was delivered as weights](a-notice-was-delivered-as-weights.md)
+- [A whole download came from the lagging mirror](a-whole-download-came-from-the-lagging-mirror.md)
+- [An expired pull gave up during any wait](an-expired-pull-gave-up-during-any-wait.md)
+- [An open picture opened a gate](an-open-picture-opened-a-gate.md)
+- ["Private" did not spread](private-did-not-spread.md)
+- [The hub's wait was passed on only once](the-hubs-wait-was-passed-on-only-once.md)
+- [A copy that outlived its call](a-copy-that-outlived-its-call.md)
+- [A disk error killed the worker](a-disk-error-killed-the-worker.md)
+- [A job that forgot its target](a-job-that-forgot-its-target.md)
+- [A state dict that was not filled](a-state-dict-that-was-not-filled.md)
+- [A stream that changed its commit](a-stream-that-changed-its-commit.md)
+- [A streamed folder that misled vLLM](a-streamed-folder-that-misled-vllm.md)
+- [An update that kept old matrices](an-update-that-kept-old-matrices.md)
+- [Half a model, or its old form](half-a-model-or-its-old-form.md)
+- [Plugins that chose other files](plugins-that-chose-other-files.md)
 
 ## Found after 0.2.0
 
