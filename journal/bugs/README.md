@@ -58,6 +58,16 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Backups of most voters bound a tag again](backups-of-most-voters-rebound-a-tag.md)
 - [Each share added a pair of machines that would lose the release](each-share-added-a-fatal-pair.md)
 - [Spot machines stood in for lasting ones](spot-machines-stood-in-for-lasting-ones.md)
+- [A clock ended a hold whose record was lost](a-clock-ended-a-hold-without-a-record.md)
+- [A pull failed just after a delivery was given away](a-delivery-that-was-just-given-away.md)
+- [A job read a held file that was known to be bad](a-job-read-a-file-that-was-known-to-be-bad.md)
+- [A daemon that was starting ignored SIGTERM](a-starting-daemon-ignored-sigterm.md)
+- [An old addition whose mark was copied last became cache](an-old-addition-whose-mark-was-copied-last.md)
+- [Each `add` read every listing](each-add-read-every-listing.md)
+- [The identifier of a part was denied](the-identifier-of-a-part-was-denied.md)
+- [The tables of packs took the room of the last files](the-tables-of-packs-took-the-last-files-room.md)
+- [The tables of packs were never read again](the-tables-of-packs-were-never-read-again.md)
+- [Each request to the webseed sorted the whole store](the-webseed-sorted-the-whole-store.md)
 
 ## Found after 0.2.0
 
