@@ -54,7 +54,7 @@ func (r record) address() address {
 }
 
 // summary is the part of a record that stays in memory: enough to choose which
-// records to read, at four bytes a file.
+// records to read, at eight bytes a file.
 type summary struct {
 	owner      source.Owner // as it is while private
 	repository Repository   // zero unless the hub gave the listing
@@ -64,6 +64,7 @@ type summary struct {
 	taken      time.Time
 	revisions  map[string]time.Time
 	prefixes   []uint32 // of every identifier within the record
+	keys       []uint32 // the same of its files' keys
 }
 
 func summarise(r record) summary {
@@ -74,6 +75,10 @@ func summarise(r record) summary {
 	}
 	for id := range r.identified() {
 		s.prefixes = append(s.prefixes, prefix(id))
+	}
+	s.keys = make([]uint32, len(r.Listing.Files))
+	for i, file := range r.Listing.Files {
+		s.keys[i] = prefix(file.Key.Digest)
 	}
 	return s
 }

@@ -64,6 +64,15 @@ func (c *Catalog) Holding(id manifest.Hash) iter.Seq[Item] {
 	return c.items(func(s summary) bool { return s.mayHold(id) })
 }
 
+// WithAny is All for the listings that may have any of some files.
+func (c *Catalog) WithAny(keys iter.Seq[source.Key]) iter.Seq[Item] {
+	prefixes := map[uint32]bool{}
+	for key := range keys {
+		prefixes[prefix(key.Digest)] = true
+	}
+	return c.items(func(s summary) bool { return slices.ContainsFunc(s.keys, func(p uint32) bool { return prefixes[p] }) })
+}
+
 // items is All for the listings whose summaries accept chooses. It decodes no others.
 func (c *Catalog) items(accept func(summary) bool) iter.Seq[Item] {
 	return func(yield func(Item) bool) {

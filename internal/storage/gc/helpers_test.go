@@ -44,8 +44,9 @@ type machine struct {
 	asking    func()            // runs when the uses of files are asked for
 	verifying func()            // runs just before a file is verified
 
-	mu   sync.Mutex // guards uses
-	uses map[string]gc.Use
+	mu    sync.Mutex // guards the rest
+	uses  map[string]gc.Use
+	asked []source.Key // whose uses have been asked for
 }
 
 // onMachine runs a test in virtual time.
@@ -179,6 +180,7 @@ func (m *machine) Uses(keys []source.Key) (uses []gc.Use, _ error) {
 	m.asking()
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.asked = append(m.asked, keys...)
 	for _, key := range keys {
 		use := m.uses[m.names[key]]
 		uses = append(uses, gc.Use{Wanted: use.Wanted || m.cfg.Store.Reserved(key), Traded: use.Traded})

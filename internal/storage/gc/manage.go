@@ -18,8 +18,7 @@ func (g *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 	if !caller.Operator && !slices.Contains([]inventory.Action{inventory.List, inventory.Unhold, inventory.Remove}, r.Action) {
 		return inventory.Report{}, errcode.New(errcode.Denied, "only root and the daemon's own user may run `kettle %s`; try sudo", r.Action)
 	}
-	c := &chore{Collector: g, request: r, counted: map[fate]bool{}}
-	c.report.Spared = map[inventory.Reason]inventory.Count{}
+	c := newChore(g, r)
 	defer g.verifying.Delete(c)
 	if r.Action != inventory.List {
 		_ = g.cfg.Store.RetryPacks() // Warnings say what still cannot be read.
@@ -76,6 +75,31 @@ type chore struct {
 	removed map[source.Key]bool
 }
 
+func newChore(g *Collector, r inventory.Request) *chore {
+	c := &chore{Collector: g, request: r, counted: map[fate]bool{}}
+	c.report.Spared = map[inventory.Reason]inventory.Count{}
+	return c
+}
+
+// keptReleases returns the published releases, and those of the chore's entries and holds.
+func (c *chore) keptReleases(published []inventory.Release) (releases []inventory.Release) {
+	for _, r := range published {
+		r.Asked = r.Wanted()
+		releases = append(releases, r)
+	}
+	for _, e := range c.entries {
+		r := releaseOf(e)
+		for _, listing := range e.Listings {
+			r.Asked = append(r.Asked, source.Keys(listing.Chosen())...)
+		}
+		releases = append(releases, r)
+	}
+	for _, h := range c.snapshot.Holds {
+		releases = append(releases, h.Release)
+	}
+	return releases
+}
+
 func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 	// A pull that has just ended may not have saved its listing yet.
 	if err := c.host.AwaitListings(); err != nil {
@@ -105,19 +129,8 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, r := range published {
-		r.Asked = r.Wanted()
+	for _, r := range c.keptReleases(published) {
 		c.snapshot.Add(r)
-	}
-	for _, e := range c.entries {
-		r := releaseOf(e)
-		for _, listing := range e.Listings {
-			r.Asked = append(r.Asked, source.Keys(listing.Chosen())...)
-		}
-		c.snapshot.Add(r)
-	}
-	for _, h := range c.snapshot.Holds {
-		c.snapshot.Add(h.Release)
 	}
 	c.snapshot.FindTwins()
 	c.snapshot.FindRemnants()

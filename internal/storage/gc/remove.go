@@ -3,12 +3,14 @@ package gc
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/kept"
 )
@@ -24,6 +26,11 @@ func (c *chore) removeChosen(ctx context.Context) error {
 	if err := c.endAdditions(); err != nil {
 		return err
 	}
+	return c.removeUnneeded(ctx, c.cfg.Catalog.All())
+}
+
+// removeUnneeded removes the files of the chosen releases that nothing else needs, and then their listings, which are among some items.
+func (c *chore) removeUnneeded(ctx context.Context, items iter.Seq[catalog.Item]) error {
 	shared := c.snapshot.Others(c.chosen)
 	held := inventory.Keys(c.snapshot.HeldOf(c.chosen))
 	for _, f := range c.filesOf(c.chosen) {
@@ -44,7 +51,7 @@ func (c *chore) removeChosen(ctx context.Context) error {
 	if c.report.Spared[inventory.InUse].Files+c.report.Spared[inventory.OnHold].Files > 0 {
 		return nil
 	}
-	return c.forget(func(r inventory.Release) bool {
+	return c.forget(items, func(r inventory.Release) bool {
 		return slices.ContainsFunc(c.chosen, r.Same) && len(c.entriesOf(r)) == 0
 	})
 }
@@ -135,7 +142,7 @@ func (c *chore) collect(ctx context.Context) error {
 		}
 	}
 	c.report.Releases = nil
-	return c.forget(func(r inventory.Release) bool {
+	return c.forget(c.cfg.Catalog.All(), func(r inventory.Release) bool {
 		i := slices.IndexFunc(c.snapshot.Releases, r.Same) // A listing saved meanwhile is not there.
 		return i >= 0 && !c.snapshot.Releases[i].Kept() && !c.snapshot.Has(c.snapshot.Releases[i])
 	})
@@ -165,11 +172,11 @@ func (c *chore) remove(ctx context.Context, f inventory.File) (err error) {
 	return nil
 }
 
-func (c *chore) forget(match func(inventory.Release) bool) error {
+func (c *chore) forget(items iter.Seq[catalog.Item], match func(inventory.Release) bool) error {
 	if c.request.DryRun {
 		return nil
 	}
-	for item := range c.cfg.Catalog.All() {
+	for item := range items {
 		if !slices.ContainsFunc(c.releasesOf(item), func(r inventory.Release) bool { return !match(r) }) && !c.isOrdered(item) {
 			if err := c.cfg.Catalog.Forget(item); err != nil {
 				return err

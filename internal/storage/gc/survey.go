@@ -81,7 +81,13 @@ func (g *Collector) surveyWith(entries []kept.Entry, yielding ...inventory.Relea
 		}
 	}
 	g.holds.List() // The links of holds that have ended must be gone before the files' links are counted.
-	reasons, frees, records := g.reasons(entries, published), g.cfg.Store.Frees(), g.cfg.Store.Inventory()
+	reasons, frees := g.reasons(entries, published), g.cfg.Store.Frees()
+	return g.describe(g.cfg.Store.Inventory(), reasons, frees)
+}
+
+// describe is survey for some records, which include all their twins.
+func (g *Collector) describe(records []storage.Record, reasons map[source.Key]inventory.Reason, frees map[source.Key]int64,
+) ([]inventory.File, error) {
 	keys := make([]source.Key, len(records))
 	ofContent := map[manifest.Hash]inventory.Reason{} // Twins are kept together, as a small file is under its name in git.
 	for i, r := range records {

@@ -1,6 +1,7 @@
 package gc_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,4 +58,31 @@ func TestGCRemovesWhatOnlyUnpublishedStepsHave(t *testing.T) {
 		m.run(inventory.Collect)
 		m.wantFiles("base", "config", "frozen", "new")
 	})
+}
+
+func TestADiscardLooksOnlyAtItsOwnFilesAndTheirSharers(t *testing.T) {
+	for _, pinned := range []bool{false, true} {
+		onWorker(t, 0, func(m *machine) {
+			m.store("far")
+			m.list("org/far", "far")
+			var sums []manifest.Hash
+			for sum, tags := range m.cfg.Published.(steps).tags {
+				if sums = append(sums, sum); pinned && tags == nil {
+					m.run(inventory.Pin, "team/policy@"+sum.String())
+				}
+			}
+			m.asked = nil
+			check(m.Discard(m.t.Context(), sums))
+			if pinned {
+				m.wantFiles("base", "config", "far", "frozen", "new", "old")
+				m.wantListings("", "", "org/base", "org/far")
+			} else {
+				m.wantFiles("base", "config", "far", "frozen", "new")
+				m.wantListings("", "org/base", "org/far")
+			}
+			if slices.Contains(m.asked, m.key("far")) {
+				t.Error("it has looked at the whole store")
+			}
+		})
+	}
 }

@@ -144,6 +144,8 @@ type Snapshot struct {
 
 	// ofComplete has the files that some complete release lists, under any digest.
 	ofComplete map[source.Key]bool
+	// added has the index of each release that Add has taken in, by its name and version.
+	added map[[2]string]int
 }
 
 // SetFiles replaces the files.
@@ -164,9 +166,13 @@ type Meaning struct {
 
 // Add takes in a release, merging it with an earlier value of the same.
 func (s *Snapshot) Add(r Release) {
-	i := slices.IndexFunc(s.Releases, r.Same)
-	if i < 0 {
+	if s.added == nil {
+		s.added = map[[2]string]int{}
+	}
+	i, merges := s.added[[2]string{r.Name, r.Version}]
+	if !merges {
 		i, s.Releases = len(s.Releases), append(s.Releases, Release{Title: r.Title, Paths: map[source.Key]string{}})
+		s.added[[2]string{r.Name, r.Version}] = i
 	}
 	known := &s.Releases[i]
 	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
