@@ -47,12 +47,22 @@ class Listing:
     def model(self) -> list[str]:
         """Return the files that transformers would read, or else all safetensors files.
 
-        It raises an error if some are missing, or if two forms of the model compete.
+        It adds those that the filter names in full. It raises an error if some are
+        missing, or if two forms of the model compete.
         """
         shards = [path for path in self.files if path.endswith(".safetensors")]
         if not shards:
             message = f"{self.title} has no safetensors file; use kettle.pull"
             raise KettleError(NOT_FOUND, message)
+        chosen = self._choose(has_rivals=len(shards) > 1).union(self.filter.include)
+        if chosen.isdisjoint(shards):
+            message = (
+                f"the model of {self.title} is in no safetensors file that was chosen"
+            )
+            raise KettleError(NOT_FOUND, message)
+        return [path for path in shards if path in chosen]
+
+    def _choose(self, has_rivals: bool) -> set[str]:
         folders: dict[str, list[str]] = {"": []}
         for path in self.files:
             if path.endswith((".safetensors", ".safetensors.index.json")):
@@ -60,12 +70,12 @@ class Listing:
         chosen: set[str] = set()
         for folder, paths in folders.items():
             own = [path for path in paths if path.endswith(".safetensors")]
-            named = self._named(folder, paths, has_rivals=len(shards) > 1)
+            named = self._named(folder, paths, has_rivals)
             if named and not folder:  # Subfolders have other models, or other forms.
-                return named
+                return set(named)
             self.check_series([] if named else own)
             chosen.update(named or own)
-        return [path for path in shards if path in chosen]
+        return chosen
 
     def _named(self, folder: str, paths: list[str], has_rivals: bool) -> list[str]:
         """Return the files that a folder's index or its config.json leads to, if any."""

@@ -96,7 +96,13 @@ class Stream:
             with suppress(BrokenPipeError):
                 self._stack.close()
 
+    def _check_own(self) -> None:
+        """A child that went on would take replies that its parent is waiting for."""
+        if not self.is_own():
+            raise ValueError("the process forked during a load")
+
     def send(self, **request: object) -> None:
+        self._check_own()
         line = json.dumps(request, separators=(",", ":")).encode() + b"\n"
         with suppress(BrokenPipeError):  # The next `receive` says why.
             while line:
@@ -104,9 +110,11 @@ class Stream:
 
     def receive(self) -> list[Any]:
         """Return the replies that have come, which are at least one."""
+        self._check_own()
         while b"\n" not in self._unread:
             if not self._replies.select(self._timeout):
                 self._time_out()
+            self._check_own()
             more = os.read(self._command.stdout.fileno(), 1 << 16)
             if not more:
                 self._command.check(answered=False)

@@ -250,6 +250,17 @@ class Faults(unittest.TestCase):
                     os._exit(0)
                 print("fork", os.wait()[1], flush=True)
 
+            def fork_once(*_, pids=[]):
+                if not pids:
+                    pids.append(os.fork())
+                return ...
+            try:
+                release.load_into(state, fork_once)
+            except ValueError:
+                os._exit(os.getpid() == parent)
+            assert all((state[name] == want[name]).all() for name in state)
+            print("select", os.wait()[1], flush=True)
+
             def late():
                 threading.main_thread().join()
                 check("late")
@@ -259,7 +270,8 @@ class Faults(unittest.TestCase):
         command = [sys.executable, "-W", "ignore", "-c", code, name]
         said = subprocess.check_output(command, text=True, timeout=200).splitlines()
         self.assertEqual(
-            said, ["interrupt", "handler", "fork 0"] * 3 + ["late", "atexit"]
+            said,
+            ["interrupt", "handler", "fork 0"] * 3 + ["select 0", "late", "atexit"],
         )
 
 

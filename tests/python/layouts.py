@@ -88,6 +88,20 @@ LAYOUTS = {
     "mistral-single": Layout({**ONE, **MISTRAL}, [SINGLE]),
     "mistral-only": Layout(MISTRAL, ["consolidated.safetensors"]),
     "draft": Layout({**SHARDS, "mtp.safetensors": "mtp"}, BOTH),
+    "draft-included": Layout(
+        {**SHARDS, "mtp.safetensors": "mtp"},
+        [*BOTH, "mtp.safetensors"],
+        {"include": ["model*", "mtp.safetensors"]},
+    ),
+    "stated-pickle": Layout(
+        {
+            **ONE,
+            "x.safetensors": "x",
+            "adapter_model.bin": {},
+            "config.json": {"transformers_weights": "adapter_model.bin"},
+        },
+        "no safetensors file",
+    ),
     "trie-head": Layout({**ONE, "trie_output_head.safetensors": "t"}, [SINGLE]),
     "original": Layout(
         {**ONE, "original/model.safetensors": "o"},
