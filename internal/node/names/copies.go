@@ -412,9 +412,9 @@ func (c *copies) forget(key uint64) {
 	delete(c.byKey, key)
 }
 
-// retract removes the receipt of a copy that has been forgotten, and the records of all such copies. The caller holds promising.
+// retract removes the receipts of a copy that has been forgotten, and the records of all such copies. The caller holds promising.
 func (c *copies) retract(key uint64) {
-	c.removeReceipt(key)
+	c.removeReceipts(key)
 	c.kept.Erase()
 	c.service.host.KeptChanged()
 }
@@ -470,6 +470,11 @@ func (c *copies) report() wire.Keeper {
 // asKeeper returns where this node is.
 func (s *Service) asKeeper() wire.Keeper {
 	return wire.Keeper{Addr: s.cfg.Self, Site: s.cfg.Site, Rack: s.cfg.Rack}
+}
+
+// mayRelyOn reports whether a copy on another machine is as safe as one on this. The coordinator may not know that this one is lasting.
+func (s *Service) mayRelyOn(other wire.Keeper) bool {
+	return registry.StandsIn(other, wire.Keeper{Spot: s.cfg.Spot})
 }
 
 // cached reports whether the store has all of a release or a share. The endpoint sends an empty file without storing it.

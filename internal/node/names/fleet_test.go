@@ -56,6 +56,8 @@ type machine struct {
 	probed vfs.FS
 	// cache has the files that it has pulled, if any.
 	cache []source.Entry
+	// stocked is set if it has other files, which no list of a release names.
+	stocked bool
 	// traded has the files that its neighbours are downloading.
 	traded []source.Key
 	// discardTime is how long it takes to remove any number of releases, and discarded counts those.
@@ -322,11 +324,23 @@ func (m *machine) Lasting(context.Context) (machines []wire.Keeper, absent bool,
 	return machines, absent || len(m.side) < len(m.roster), nil
 }
 
+func (m *machine) Racks(context.Context) (map[wire.Addr]string, error) {
+	racks := map[wire.Addr]string{}
+	for _, other := range get(m, &m.roster) {
+		if s := get(other, &other.Service); !other.config.Spot && (s == nil || !s.Drained()) {
+			racks[other.config.Self] = other.config.Rack
+		}
+	}
+	return racks, nil
+}
+
 func (m *machine) Present(context.Context) ([]wire.Addr, error) { return addrsOf(get(m, &m.side)), nil }
 
 func (m *machine) Has(some []source.Entry) bool {
 	return get(m, &m.cache) != nil && !slices.ContainsFunc(some, func(e source.Entry) bool { return e.Path == missing })
 }
+
+func (m *machine) Empty() bool { return get(m, &m.cache) == nil && !get(m, &m.stocked) }
 
 func (m *machine) CatalogFiles(b wire.Binding) []source.Entry { return m.Files(b) }
 

@@ -34,6 +34,7 @@
 //	challenge.go    replacing a slow keeper in the middle of a publish
 //	likely.go       which machines would keep a release that is still being hashed
 //	drain.go        retiring a node
+//	unkept.go       what a drain does about releases that have no keeper
 //	orders.go       what standing orders need of the table and the links
 //
 // In a fleet without namespaces, a member makes one call as it starts, and no more. Only the sites go on polling.
@@ -96,6 +97,8 @@ type Host interface {
 	// Lasting returns the addresses and racks of the lasting members that are present, and whether any member is absent.
 	// Only a coordinator knows them.
 	Lasting(ctx context.Context) (machines []wire.Keeper, absent bool, _ error)
+	// Racks returns those of the lasting members that are not drained, present or not. Only a coordinator knows them.
+	Racks(ctx context.Context) (map[wire.Addr]string, error)
 	// Present returns all the members that are. Only a coordinator knows them.
 	Present(ctx context.Context) ([]wire.Addr, error)
 	// Keepers returns the present members that have copies, by their statuses. Only a coordinator knows them.
@@ -108,6 +111,8 @@ type Host interface {
 	AwaitDrafts(ctx context.Context, name, tag string)
 	// Has reports whether the store has all of some files.
 	Has(files []source.Entry) bool
+	// Empty reports whether the store has no file at all.
+	Empty() bool
 	// Held returns how many bytes of some files the store has.
 	Held(files []source.Entry) int64
 	// Files returns a binding's list of files if the node has come across it, and otherwise nil.
@@ -187,7 +192,10 @@ func Open(cfg Config, host Host, calls *call.Calls, table *Table, replica Replic
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.term, s.endTerm = context.WithCancel(s.ctx)
-	s.greet = sync.OnceFunc(func() { close(s.greeted) })
+	s.greet = sync.OnceFunc(func() {
+		replica.Greeted()
+		close(s.greeted)
+	})
 	if s.copies, err = openCopies(s, drained); err != nil {
 		s.stop()
 		return nil, err
