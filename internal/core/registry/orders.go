@@ -215,12 +215,33 @@ func (t *Table) Wanted(site string, o Order) (wanted []Wanted) {
 	return wanted
 }
 
+// meanings returns the live bindings that a tag or an alias may mean. If that is in doubt, as in a conflict, it also says why.
+func (t *Table) meanings(target source.Target) (_ []wire.Binding, doubt error) {
+	target.Revision = source.ShortRevision(target.Revision)
+	b, err := t.Resolve(target)
+	if err == nil {
+		return []wire.Binding{b}, nil
+	} else if !errcode.Is(err, errcode.Corrupt) && !errcode.Is(err, errcode.Unavailable) {
+		return nil, nil
+	}
+	tags := append(t.movesOf(target.Repo, target.Revision).tags(), target.Revision)
+	return slices.DeleteFunc(t.Live(target.Repo), func(b wire.Binding) bool { return !slices.Contains(tags, b.Tag) }), err
+}
+
+// Unclear returns why it is in doubt what an order's tag or alias means, or nil. Machines give up nothing for such an order.
+func (t *Table) Unclear(o Order) (doubt error) {
+	if target := o.Single(); t.namespaces[source.Namespace(target.Repo)] && !source.MeansLatest(target.Revision) {
+		_, doubt = t.meanings(target)
+	}
+	return doubt
+}
+
 func (t *Table) wantedTags(target source.Target, newest int) (wanted []Wanted) {
 	var bindings []wire.Binding
 	if source.MeansLatest(target.Revision) {
 		bindings, _ = t.Newest(target.Repo, newest)
-	} else if b, err := t.Resolve(source.Target{Repo: target.Repo, Revision: source.ShortRevision(target.Revision)}); err == nil {
-		bindings = []wire.Binding{b}
+	} else {
+		bindings, _ = t.meanings(target)
 	}
 	for age, b := range bindings {
 		version := wire.Snapshot{Target: source.Target{Repo: b.Name, Revision: b.Tag}, Commit: b.Commit()}

@@ -311,6 +311,9 @@ func (s *Service) Status() (counts status.Orders, warnings []string) {
 		if p.Phase != wire.Done {
 			counts.Behind++
 		}
+		if errcode.Is(p.unclear, errcode.Corrupt) {
+			warnings = append(warnings, fmt.Sprintf("this machine keeps every version that its order may mean, since %v", p.unclear))
+		}
 		if p.Phase != wire.Failed {
 			continue
 		}

@@ -167,6 +167,8 @@ type goal struct {
 	tasks []Task
 	// looked is [registry.Table.Looked].
 	looked func(name string) bool
+	// unclear is [registry.Table.Unclear].
+	unclear error
 }
 
 // goals returns those of the orders that pass a test.
@@ -176,7 +178,7 @@ func (s *Service) goals(test func(registry.Order) bool) (goals []goal, changed <
 			if !test(o) {
 				continue
 			}
-			g := goal{order: o, looked: t.Looked(s.cfg.Site, o)}
+			g := goal{order: o, looked: t.Looked(s.cfg.Site, o), unclear: t.Unclear(o)}
 			for _, w := range t.Wanted(s.cfg.Site, o) {
 				g.tasks = append(g.tasks, Task{w, source.Filter{Include: o.Include, Exclude: o.Exclude}})
 			}

@@ -34,6 +34,9 @@ func (c *copies) pursue(g goal) (needed []uint64) {
 		}
 		if k.state.Due && !busy && len(l.finishing) == 0 {
 			k.older, k.standIns = slices.Concat(l.standIns, l.wanted[:slices.Index(l.wanted, id)]), len(l.standIns)
+			if g.unclear != nil { // No version is known to succeed another.
+				k.older, k.standIns = nil, 0
+			}
 			for _, rival := range k.rivals() { // A fetch has to give its room back first.
 				busy = c.kept.Interrupt(rival) || busy
 			}
@@ -45,7 +48,7 @@ func (c *copies) pursue(g goal) (needed []uint64) {
 	}
 	key := g.order.Key()
 	for id, k := range c.byID {
-		if k.Order == key && k.state.Recorded && !g.looked(k.Title.Name) { // The site may have a new name.
+		if k.Order == key && k.state.Recorded && (g.unclear != nil || !g.looked(k.Title.Name)) { // The site may have a new name.
 			needed = append(needed, id)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -94,6 +95,9 @@ func (s *Service) tally(ctx context.Context) (tallies []wire.OrderTally, _ error
 	for _, g := range goals {
 		key, digest := g.order.Key(), g.digest()
 		t := wire.OrderTally{Key: key, Site: s.cfg.Site, Versions: len(g.tasks), Trouble: s.scouts.troubleWith(key)}
+		if g.unclear != nil {
+			t.Trouble = jobs.Clip(g.unclear.Error())
+		}
 		for _, m := range members {
 			if m.Labelled && !g.order.Selects(s.cfg.Site, m.MachineInfo) {
 				continue
