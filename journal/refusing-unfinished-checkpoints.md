@@ -40,3 +40,7 @@ So the same bytes would be published from one disk and refused from another. The
 
 An index in part 1 names shards of other parts, so only the coordinator can check those, once all parts have met. The first rule excused a shard that the index's own part had excluded.
 But ranks that share a folder divide it with `--include` and `--exclude`, so nearly every shard would have been excused. Each part now sends its filter, and a shard may be missing only if every part leaves it out.
+
+## Later
+
+Writers, holes and steps without weights are handled now: see [the bug](bugs/an-unfinished-step-retired-the-last-whole-one.md).

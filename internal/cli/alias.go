@@ -56,10 +56,16 @@ func runAlias(cmd *cobra.Command, opts publishOptions, name, tag string) error {
 	if err != nil {
 		return err
 	}
+	defer endWithProgram(cmd)()
+	var planned bool
 	outcome, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string)) (local.Publication, error) {
-		return node.Alias(ctx, alias, tag, waiting)
+		outcome, err := node.Alias(ctx, alias, tag, waiting)
+		planned = node.Plan.Move != 0
+		return outcome, err
 	})
 	switch {
+	case err != nil && planned && !slices.Contains([]int{exitInvalid, exitNotFound, exitCorrupt}, exitCode(err)): // Those are refusals.
+		return fmt.Errorf("%w; %s may move all the same, and `kettle alias %s` says what it names", err, alias, alias.Repo)
 	case err != nil:
 		return err
 	case tag == "":

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/scan"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -31,14 +32,18 @@ func (s savedFiles) open(ctx context.Context, part source.Part) (offer, error) {
 	if emptyPart := part.Count > 0 && errors.Is(err, manifest.ErrNoFiles); err != nil && !emptyPart {
 		return offer{}, explainEnd(ctx, err, 0, "")
 	}
-	o := offer{folder: folder, confirm: func(ctx context.Context, report *releaseReport) error {
-		if err := checkUnchanged(ctx, s.path, s.filter, entries); err != nil || !folder {
+	o := offer{folder: folder}
+	if o.files, o.close, err = openAdditions(entries); err == nil {
+		o.shards, err = checkCheckpoint(ctx, o.files, folder, s.filter, part)
+	}
+	o.confirm = func(ctx context.Context, report *releaseReport) error {
+		if err := checkUnchanged(ctx, s.path, s.filter, entries); err != nil {
+			return err
+		}
+		if _, err := checkWritten(ctx, o.files, errcode.Changed); err != nil || !folder { // A save may have begun since.
 			return err
 		}
 		return report.noteLeftOut(ctx, s.path, s.filter)
-	}}
-	if o.files, o.close, err = openAdditions(entries); err == nil {
-		o.shards, err = shardsToPublish(entries, folder, s.filter, part)
 	}
 	if err != nil {
 		o.close()

@@ -72,9 +72,11 @@ removes them. If the command fails or is interrupted, run it again.
 No release can have a file or folder called .git or .cache, or an empty folder.
 Those are left out, and the command names each one.
 
-An unfinished checkpoint is refused: a .safetensors file that is shorter than its
-header says or still has its temporary name, or a shard that is missing and not
-excluded, though an index names it or the numbers of other shards imply it.
+An unfinished checkpoint is refused: weights that are still open for writing, a
+.safetensors file that is shorter than its header says or still has its temporary
+name, or a shard that is missing and not excluded, though an index names it or the
+numbers of other shards imply it. A step with no weights, or with holes in them,
+is published, but --keep lets it retire no step that is whole.
 
 A tag names the same content for good. A name without a tag means the tag that
 was published last.
@@ -158,6 +160,7 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, name string, open func(
 	if cmd.Flags().Changed("keep") && opts.keep < 1 {
 		return errcode.New(errcode.Invalid, "--keep counts the new tag too, so it must be at least 1")
 	}
+	defer endWithProgram(cmd)()
 	var part source.Part
 	if cmd.Flags().Changed("part") {
 		if part, err = source.ParsePart(opts.part); err != nil {
@@ -191,7 +194,7 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, name string, open func(
 	} else if err != nil {
 		return err
 	}
-	report.Retired = tagsOf(retired.Bindings)
+	report.Retired, report.Caveat = tagsOf(retired.Bindings), cmp.Or(retired.Caveat, report.Caveat)
 	report.Unanswered = slices.Compact(slices.Sorted(slices.Values(append(report.Unanswered, retired.Unanswered...))))
 	return opts.announce(cmd, target, report)
 }

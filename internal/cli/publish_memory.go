@@ -12,29 +12,51 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/safetensors"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
+// The package is installed apart from the command. So it passes these as variables, which a command of another release ignores.
+const (
+	// layoutVariable is [source.Shards.Layout], and attemptVariable [source.Shards.Attempt].
+	layoutVariable  = "KETTLE_STEP_LAYOUT"
+	attemptVariable = "KETTLE_STEP_ATTEMPT"
+)
+
+// ownShardPrefix begins the paths of the shards in which a rank has its own tensors.
+const ownShardPrefix = "model-part"
+
 // newPublishMemoryCommand returns the command behind the Python package's kettle.publish_tensors. It publishes a folder whose files are
-// memfds of its parent, which writes to none of them until the command has succeeded. It outlasts the signals that the parent handles,
-// and ends with the parent: a dead trainer's step must not become the latest after those of its next run.
+// memfds of its parent, which writes to none of them until the command has succeeded.
 func newPublishMemoryCommand() *cobra.Command {
 	var opts releaseOptions
+	var failed string
 	cmd := &cobra.Command{Use: "publish-memory NAMESPACE/NAME@TAG [FD=PATH]...", Hidden: true, Args: cobra.MinimumNArgs(1)}
 	opts.addFlags(cmd)
+	cmd.Flags().StringVar(&failed, "failed", "", "publish nothing, and tell the other parts that this one has failed for `REASON`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		defer endWithInput(cmd)()
-		return runPublish(cmd, opts, args[0], memoryFiles(args[1:]).open)
+		attempt, _ := strconv.Atoi(os.Getenv(attemptVariable)) // The first is 0.
+		step := memoryStep{files: args[1:], layout: os.Getenv(layoutVariable), attempt: attempt, failed: failed}
+		return runPublish(cmd, opts, args[0], step.open)
 	}
 	return cmd
 }
 
-// memoryFiles has an inherited descriptor and a path for each file, as FD=PATH.
-type memoryFiles []string
+// memoryStep is one rank's share of a step.
+type memoryStep struct {
+	// files has an inherited descriptor and a path for each, as FD=PATH.
+	files          []string
+	layout, failed string
+	attempt        int
+}
 
-func (m memoryFiles) open(context.Context, source.Part) (offer, error) {
-	o := offer{folder: true, confirm: func(context.Context, *releaseReport) error { return nil }, close: func() {}}
-	for _, argument := range m {
+func (m memoryStep) open(ctx context.Context, part source.Part) (o offer, err error) {
+	o = offer{folder: true, confirm: func(context.Context, *releaseReport) error { return nil }, close: func() {}}
+	if m.failed != "" {
+		o.shards = source.FailedPart(m.failed, m.attempt)
+		return o, nil
+	}
+	for _, argument := range m.files {
 		number, path, _ := strings.Cut(argument, "=")
 		fd, err := strconv.ParseUint(number, 10, 31)
 		if err == nil {
@@ -46,5 +68,27 @@ func (m memoryFiles) open(context.Context, source.Part) (offer, error) {
 		o.files = append(o.files, local.Addition{Path: path, File: os.NewFile(uintptr(fd), path), Frozen: true})
 	}
 	slices.SortFunc(o.files, func(a, b local.Addition) int { return manifest.ComparePaths(a.Path, b.Path) })
-	return o, nil
+	if o.shards, err = checkCheckpoint(ctx, o.files, true, source.Filter{}, part); err != nil || part.Count == 0 {
+		return o, err
+	}
+	o.shards.Layout, o.shards.Attempt = m.layout, m.attempt
+	o.shards.Tensors, err = ownTensors(o.files)
+	return o, err
+}
+
+// ownTensors returns the names of the tensors that a rank alone must have.
+func ownTensors(files []local.Addition) (all []string, _ error) {
+	for _, f := range files {
+		if !strings.HasPrefix(f.Path, ownShardPrefix) || !strings.HasSuffix(f.Path, ".safetensors") {
+			continue
+		}
+		if err := withContent(f, func(file *os.File, size int64) error {
+			names, err := safetensors.Names(file, size)
+			all = append(all, names...)
+			return err
+		}); err != nil {
+			return nil, errcode.New(errcode.Invalid, "%s: %w", f.Path, err)
+		}
+	}
+	return all, nil
 }

@@ -3,12 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
-	"os"
-	"os/signal"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -75,30 +73,15 @@ type watcher struct {
 	// last is the version of a branch or prefix that was printed last, and complaint the last error since then.
 	last      source.Listing
 	complaint string
-	// owned is set if a library runs the command; see ownedVariable.
+	// owned is set if a library runs the command; see ownedVariable. It then prints a [watch.Failure] when it is stuck, since to exit
+	// would take the folder from a program that is using it.
 	owned bool
 	// endReport, if set, stops telling the daemon that the watcher is stuck.
 	endReport func()
 }
 
-// ownedVariable is set by a library that runs the command for a program. A scheduler may signal every process of that program,
-// which then goes on using its folder. So the command ends at the first byte of its input, or at its end.
-// It also prints a [watch.Failure] when it is stuck, since to exit would take the folder from a program that is using it.
-const ownedVariable = "KETTLE_WATCH_OWNED"
-
-func endWithInput(cmd *cobra.Command) (release func()) {
-	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGTERM)
-	ctx, cancel := context.WithCancel(cmd.Context())
-	cmd.SetContext(ctx)
-	go func() {
-		_, _ = cmd.InOrStdin().Read(make([]byte, 1))
-		cancel()
-	}()
-	return cancel
-}
-
 func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error) {
-	w := &watcher{watchOptions: opts, cmd: cmd, owned: os.Getenv(ownedVariable) != ""}
+	w := &watcher{watchOptions: opts, cmd: cmd, owned: isOwned()}
 	w.printer = watch.NewPrinter(cmd.OutOrStdout(), watch.Options{JSON: opts.asJSON, Skip: opts.skip, Linger: opts.linger})
 	defer w.recovered()
 	if w.owned {
@@ -121,11 +104,11 @@ func runWatch(cmd *cobra.Command, opts watchOptions, argument string) (err error
 	if w.settings, err = config.LoadForClient(cmd.Flags(), func(error) {}); err != nil { // The next call warns.
 		return err
 	}
-	if w.news, err = firstNews(cmd, orders.Watch{Target: w.address.Target, Wants: &w.request.Filter}); err != nil {
+	if w.news, err = w.decisiveNews(); err != nil {
 		return err
 	}
 	follow := w.followOrigin
-	if w.news.Published && !slices.Contains(w.news.Aliases, source.ShortRevision(w.address.Revision)) {
+	if w.news.Published && !w.isAlias(w.news) {
 		follow = w.followTags
 	}
 	group, ctx := errgroup.WithContext(cmd.Context())
@@ -153,9 +136,28 @@ func (o watchOptions) readTarget(cmd *cobra.Command, argument string) (source.Ad
 	})
 }
 
-func firstNews(cmd *cobra.Command, asked orders.Watch) (orders.News, error) {
-	return callWhileRead(cmd, func(ctx context.Context, node local.Client, waiting func(string)) (orders.News, error) {
-		return node.AwaitNews(ctx, asked, waiting)
+func (w *watcher) isAlias(news orders.News) bool {
+	return slices.Contains(news.Aliases, source.ShortRevision(w.address.Revision))
+}
+
+// decisiveNews returns the first news that says whether the target is an alias. A site that does not answer may have made one.
+func (w *watcher) decisiveNews() (orders.News, error) {
+	asked := orders.Watch{Target: w.address.Target, Wants: &w.request.Filter}
+	return callWhileRead(w.cmd, func(ctx context.Context, node local.Client, waiting func(string)) (orders.News, error) {
+		for began := time.Now(); ; {
+			news, err := node.AwaitNews(ctx, asked, waiting)
+			isKnown := source.MeansLatest(w.address.Revision) || w.isAlias(news) || news.Live(w.address.Revision)
+			if err != nil || isKnown || len(news.Unanswered) == 0 {
+				return news, err
+			}
+			doubt := errcode.New(errcode.Unavailable, "%s did not answer, and may know of the alias %s", pull.NameSites(news.Unanswered), asked.Target)
+			if w.timeout > 0 && time.Since(began) >= w.timeout {
+				return news, doubt
+			}
+			if waiting(doubt.Message); sleep(ctx, time.Second) != nil {
+				return news, ctx.Err()
+			}
+		}
 	})
 }
 
@@ -332,20 +334,24 @@ func (w *watcher) Complain(err error) {
 		w.recovered()
 		return
 	}
+	code := exitCode(err)
+	machinesFault := code == exitNoSpace || code == exitDisk
+	needsHelp := machinesFault || code == exitDenied || errcode.Is(err, errcode.Corrupt)
+	failed, isDownload := errors.AsType[failedDownload](err)
+	stuck := isDownload && needsHelp && w.printer.Stuck(failed.began)
+	// That wait ends by itself, so it fails no program. But the machine is behind, and may lose steps meanwhile.
+	lingers := isDownload && code == exitNoSpace && w.printer.Lingers()
+	if lingers {
+		err = fmt.Errorf("%w; the folders that have been read stay for --linger, which is %s", err, w.linger)
+	}
 	if err.Error() != w.complaint {
 		w.complaint = err.Error()
 		complain(w.cmd.ErrOrStderr(), err)
 	}
-	code := exitCode(err)
-	machinesFault := code == exitNoSpace || code == exitDisk
-	needsHelp := machinesFault || code == exitDenied || errcode.Is(err, errcode.Corrupt)
-	if failed, ok := errors.AsType[failedDownload](err); !ok || !needsHelp || !w.printer.Stuck(failed.began) {
-		return
-	}
-	if w.owned {
+	if stuck && w.owned {
 		w.printer.Fail(watch.Failure{Message: err.Error(), Code: code})
 	}
-	if machinesFault && w.endReport == nil {
+	if (stuck && machinesFault || lingers) && w.endReport == nil {
 		w.endReport = reportStuck(w.cmd.Context(), local.Client{Data: w.settings.Data})
 	}
 }

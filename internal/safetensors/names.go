@@ -16,6 +16,8 @@ var (
 	temporaryName = regexp.MustCompile(`^\.tmp[0-9A-Za-z]{6}$`)
 	// shardPath has the stem, the shard's number, the number of shards and the extension.
 	shardPath = regexp.MustCompile(`^(.*)-([0-9]{5})-of-([0-9]{5})(\.safetensors|\.gguf)$`)
+	// rankPrefix begins the name of each shard that one rank of torch's HuggingFaceStorageWriter saves.
+	rankPrefix = regexp.MustCompile(`^shard-[0-9]{5}-`)
 	// pretrainedStem is the stem that transformers and diffusers give their shards. It has the model's name, and any variant such as .fp16.
 	pretrainedStem = regexp.MustCompile(`^(model|diffusion_pytorch_model)(\.[^.]+)?$`)
 	// indexName has the model's name without that of its framework, and the extension of the shards.
@@ -96,18 +98,35 @@ func MissingIndexes(paths []string) (indexes []string) {
 	return indexes
 }
 
-// ImpliedShards yields all paths of each numbered series that has no index, and fewer shards than its names say. Writers save the
-// index last, so only the numbers show such a save to be unfinished.
+// acrossRanks returns the series that some ranks' series make together. A rank saves only the numbers for which it has tensors.
+func (s series) acrossRanks() series {
+	folder, name := path.Split(s.stem)
+	s.stem = folder + rankPrefix.ReplaceAllLiteralString(name, "shard-*-")
+	return s
+}
+
+// ImpliedShards yields the paths that would fill the gaps of each numbered series that has no index, and fewer shards than its names say.
+// Writers save the index last, so only the numbers show such a save to be unfinished.
 func ImpliedShards(paths []string) iter.Seq[string] {
 	all, numbers := unindexedSeries(paths)
+	saved := map[series]map[int]bool{}
+	for _, s := range all {
+		whole := s.acrossRanks()
+		if saved[whole] == nil {
+			saved[whole] = map[int]bool{}
+		}
+		for _, number := range numbers[s] {
+			saved[whole][number] = true
+		}
+	}
 	return func(yield func(string) bool) {
 		for _, s := range all {
-			if len(numbers[s]) >= s.length {
-				continue
+			has, first := saved[s.acrossRanks()], 1
+			if has[0] { // Some writers count from 0.
+				first = 0
 			}
-			first := min(slices.Min(numbers[s]), 1) // Some writers count from 0.
-			for number := first; number < first+s.length; number++ {
-				if !yield(fmt.Sprintf("%s-%05d-of-%05d%s", s.stem, number, s.length, s.extension)) {
+			for number := first; len(has) < s.length && number < first+s.length; number++ {
+				if !has[number] && !yield(fmt.Sprintf("%s-%05d-of-%05d%s", s.stem, number, s.length, s.extension)) {
 					return
 				}
 			}

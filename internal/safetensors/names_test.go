@@ -31,3 +31,22 @@ func TestOnlyTheSeriesOfAPretrainedModelNeedsAnIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRanksOfADistributedSaveMakeOneSeries(t *testing.T) {
+	for saved, want := range map[string]string{
+		"1:1 1:2 2:3":     "",
+		"1:1 2:1 4:2 4:3": "",
+		"1:1 1:2 2:2":     "1:3 2:3",
+		"2:3":             "2:1 2:2",
+	} {
+		paths := func(ranksAndNumbers string) (paths []string) {
+			for word := range strings.FieldsSeq(ranksAndNumbers) {
+				paths = append(paths, "sharded/shard-0000"+word[:1]+"-model-0000"+word[2:]+"-of-00003.safetensors")
+			}
+			return paths
+		}
+		if got := slices.Collect(ImpliedShards(paths(saved))); !slices.Equal(got, paths(want)) {
+			t.Errorf("%s lacks %q, want %s", saved, got, want)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 )
@@ -56,6 +57,32 @@ type Tensor struct {
 // Tensors returns the tensors of a file that are not empty, in the order in which they lie. They do not overlap.
 // The error is ErrFormat or a ShortError, or comes from the file.
 func Tensors(file io.ReaderAt, size int64) ([]Tensor, error) {
+	header, err := readHeader(file, size)
+	if err != nil {
+		return nil, err
+	}
+	tensors, end, err := parse(header, prefixLength+int64(len(header)))
+	if err == nil && end > size {
+		return nil, ShortError{size, end}
+	}
+	return tensors, err
+}
+
+// Names returns the names of all of a file's tensors, sorted. The error is as for [Tensors].
+func Names(file io.ReaderAt, size int64) ([]string, error) {
+	header, err := readHeader(file, size)
+	if err != nil {
+		return nil, err
+	}
+	var entries map[string]struct{}
+	if json.Unmarshal(header, &entries) != nil {
+		return nil, ErrFormat
+	}
+	delete(entries, "__metadata__")
+	return slices.Sorted(maps.Keys(entries)), nil
+}
+
+func readHeader(file io.ReaderAt, size int64) ([]byte, error) {
 	var start [prefixLength + 1]byte
 	if size < prefixLength {
 		return nil, ErrFormat
@@ -77,11 +104,7 @@ func Tensors(file io.ReaderAt, size int64) ([]Tensor, error) {
 	if n, err := file.ReadAt(header, prefixLength); n < len(header) {
 		return nil, err
 	}
-	tensors, end, err := parse(header, dataStart)
-	if err == nil && end > size {
-		return nil, ShortError{size, end}
-	}
-	return tensors, err
+	return header, nil
 }
 
 // parse reads a header whose offsets count from dataStart. It takes one entry at a time, and keeps only the tensors.

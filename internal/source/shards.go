@@ -13,11 +13,55 @@ type Shards struct {
 	Named []string `json:"named,omitempty" cbor:"1,keyasint,omitempty"`
 	// Filter is the command's choice of files.
 	Filter Filter `json:"filter,omitzero" cbor:"2,keyasint,omitzero"`
+	// Holes has the paths of the command's weights that have holes. Only its own daemon is told.
+	Holes []string `json:"holes,omitempty" cbor:"-"`
+
+	// The rest is for a rank that publishes tensors from memory. Layout is then set, and must be the same for all ranks.
+	Layout string `json:"layout,omitempty" cbor:"3,keyasint,omitempty"`
+	// Tensors has the names that no other rank may have.
+	Tensors []string `json:"tensors,omitempty" cbor:"4,keyasint,omitempty"`
+	// Attempt counts the rank's earlier failures to publish this tag.
+	Attempt int `json:"attempt,omitzero" cbor:"5,keyasint,omitzero"`
+	// Failed is set by FailedPart.
+	Failed string `json:"failed,omitempty" cbor:"6,keyasint,omitempty"`
+}
+
+// FailedPart stands for a rank that has failed, and only tells the others why. It names a shard that no release can have, so a daemon
+// that takes it for an empty part publishes nothing either.
+func FailedPart(reason string, attempt int) Shards {
+	return Shards{Named: []string{"/of a rank that has failed"}, Failed: reason, Attempt: attempt}
+}
+
+// Mentions counts the names that it holds.
+func (s Shards) Mentions() int { return len(s.Named) + len(s.Tensors) }
+
+// checkRanks returns an error unless the tensors of some parts, which are in order, make one model.
+func checkRanks(parts []Shards) *errcode.Error {
+	first := slices.IndexFunc(parts, func(part Shards) bool { return part.Layout != "" })
+	owners := map[string]int{}
+	for i, part := range parts {
+		if part.Layout != "" && part.Layout != parts[first].Layout {
+			return errcode.New(errcode.Invalid, "parts %d and %d differ about the names, types or shapes of the model's tensors, so nothing was "+
+				"published; with divide=True every rank must give the whole model, and ranks with tensors of their own must all leave it out", first+1, i+1)
+		}
+		for _, name := range part.Tensors {
+			if owner, taken := owners[name]; taken {
+				return errcode.New(errcode.Invalid, "parts %d and %d both have a tensor %.200q, so nothing was published; "+
+					"give each rank's tensors names of their own, or pass divide=True if every rank has the whole model", owner+1, i+1, name)
+			}
+			owners[name] = i
+		}
+	}
+	return nil
 }
 
 // CheckShards returns an error if a release lacks a shard that an index names, a shard that the numbers of others imply, or the index that
 // its shards need, unless every part's filter leaves that file out. Paths are the release's files, sorted. A whole release is one part.
+// It also refuses ranks whose tensors do not make one model.
 func CheckShards(parts []Shards, paths []string) *errcode.Error {
+	if problem := checkRanks(parts); problem != nil {
+		return problem
+	}
 	isWanted := func(shard string) bool {
 		_, present := slices.BinarySearch(paths, shard)
 		return !present && slices.ContainsFunc(parts, func(part Shards) bool { return part.Filter.Match(shard) })

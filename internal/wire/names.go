@@ -89,6 +89,10 @@ type NameChange struct {
 	// Relay has a coordinator ask that of every other site instead, apart from those in Except. The reply names those that failed.
 	Relay  bool     `cbor:"2,keyasint,omitzero"`
 	Except []string `cbor:"3,keyasint,omitempty"`
+	// Refer has a coordinator send a move or a retirement, with Decide, to the site that orders those. If that is its own, it does
+	// nothing. Either reply names the sites that the deciding one does not hear.
+	Refer  bool `cbor:"4,keyasint,omitzero"`
+	Decide bool `cbor:"5,keyasint,omitzero"`
 }
 
 func (*NameChange) returns(ChangeReply) {}
@@ -98,6 +102,8 @@ func (r *NameChange) valid() bool { return len(r.Command) <= MaxTableCommand && 
 // ChangeReply names the sites that have not saved a change that was to be relayed.
 type ChangeReply struct {
 	Unanswered []string `cbor:"1,keyasint,omitempty"`
+	// Referred says that another site has decided a change with Refer.
+	Referred bool `cbor:"2,keyasint,omitzero"`
 }
 
 func (r *ChangeReply) valid() bool { return validSites(r.Unanswered) }

@@ -2,14 +2,11 @@ package publishing
 
 import (
 	"encoding/binary"
-	"errors"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const (
@@ -125,18 +122,16 @@ func TestAllShardsOfAPretrainedModelAreNotPublishedWithoutTheirIndex(t *testing.
 	inParts(0, files)
 }
 
-func TestAPreallocatedFileThatWasNeverFilledIsNotPublished(t *testing.T) {
-	const header, size = `{"w":{"dtype":"U8","shape":[1048576],"data_offsets":[0,1048576]}}`, 1 << 20
+func TestPartsThatAreSingleFilesAreCheckedAsAFolder(t *testing.T) {
 	f := start(t, 2, 0)
-	n := f.here[0]
-	written := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
-	folder := f.write(map[string][]byte{"model.safetensors": written})
-	f.Must(os.Truncate(filepath.Join(folder, "model.safetensors"), int64(len(written)+size)))
-	var bug error
-	if r := n.Start("kettle", "publish", "--data", n.Data, folder, "team/policy@v1")(); r.Code == 0 {
-		bug = errors.New("the unfilled file was published")
-	} else if r.Code != invalid {
-		t.Fatalf("publish ends with %+v", r)
+	folder := f.write(sharded(shardIndex, firstShard, ".tmpUa3jok"))
+	for _, wait := range []func() cluster.Result{
+		startPart(f.here[0], filepath.Join(folder, shardIndex), "1/2"), startPart(f.here[1], filepath.Join(folder, firstShard), "2/2"),
+	} {
+		if r := wait(); r.Code != invalid || !strings.Contains(r.Stderr, filepath.Base(secondShard)) {
+			t.Fatalf("a part ends with %+v", r)
+		}
 	}
-	knownissue.Expect(t, bug)
+	f.refused(invalid, f.here[0], "publish "+filepath.Join(folder, ".tmpUa3jok")+" team/policy@v2 --part 1/2", "unfinished")
+	f.kettle(0, f.here[0], "publish", filepath.Join(folder, shardIndex), "team/policy@index")
 }

@@ -24,9 +24,13 @@ type reader struct {
 }
 
 func (f *fleet) watch(n *cluster.Node, args ...string) *reader {
+	return f.watchLingering(n, "0", args...)
+}
+
+func (f *fleet) watchLingering(n *cluster.Node, linger string, args ...string) *reader {
 	pipe, output, err := os.Pipe()
 	f.Must(err)
-	cmd := n.Command("kettle", append([]string{"watch", "--data", n.Data, "--json", "--linger", "0"}, args...)...)
+	cmd := n.Command("kettle", append([]string{"watch", "--data", n.Data, "--json", "--linger", linger}, args...)...)
 	cmd.Stdout = output
 	f.Must(errors.Join(cmd.Start(), output.Close()))
 	f.Cleanup(func() { _, _, _ = pipe.Close(), cmd.Process.Kill(), cmd.Wait() })

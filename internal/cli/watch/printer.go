@@ -190,6 +190,13 @@ func (p *Printer) Stuck(began time.Time) bool {
 	return p.failures >= stuckAfter
 }
 
+// Lingers reports whether the reader has no line to read, while a folder that it has finished with is still held.
+func (p *Printer) Lingers() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.noteRead() == nil && p.offered.Hold == nil && time.Now().Before(p.freed)
+}
+
 // Fail writes a failure, unless the pipe has a line already. A version that arrives later replaces the failure.
 func (p *Printer) Fail(f Failure) {
 	p.mu.Lock()

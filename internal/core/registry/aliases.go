@@ -105,9 +105,18 @@ func (t *Table) Move(m Move) (made Move, replaced bool) {
 	return history.seen[m.ID], history.replaced[m.ID]
 }
 
-// Spared reports whether an alias names a tag. Both tags of a conflict are spared.
+// Spared reports whether an alias names a tag. Both tags of a conflict are spared. So is the tag that an alias named before, if the
+// alias has lost its present tag to a retirement that did not know of the move.
 func (t *Table) Spared(name, tag string) bool {
-	return slices.ContainsFunc(t.Aliases(name), func(a Alias) bool { return slices.Contains(a.Tags, tag) })
+	for _, history := range t.aliases[strings.ToLower(name)] {
+		for _, m := range history.last {
+			namedBefore := slices.ContainsFunc(m.Replaces, func(id uint64) bool { return history.seen[id].Tag == tag })
+			if m.Tag == tag || namedBefore && slices.ContainsFunc(t.Tagged(name, m.Tag), t.Retired) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Replacing returns a move that replaces whatever its alias means now.
@@ -120,8 +129,8 @@ func (t *Table) Replacing(m Move) Move {
 	return m
 }
 
-// checkMove returns an error unless an alias may be given a tag, or be removed.
-func (t *Table) checkMove(m Move) error {
+// CheckMove returns an error unless an alias may be given a tag, or be removed.
+func (t *Table) CheckMove(m Move) error {
 	alias := source.Target{Repo: m.Name, Revision: m.Alias}
 	isTag := slices.ContainsFunc(t.Entered(m.Name), func(b wire.Binding) bool { return b.Tag == m.Alias })
 	switch {
@@ -146,17 +155,18 @@ func (t *Table) decideMove(m Move) (records [][]byte, _ Verdict) {
 	if !slices.Equal(m.Replaces, t.Replacing(m).Replaces) {
 		return nil, Verdict{Problem: errcode.New(errcode.Unavailable, "another command has just moved %s@%s", m.Name, m.Alias)}
 	}
-	if err := t.checkMove(m); err != nil {
+	if err := t.CheckMove(m); err != nil {
 		return nil, Verdict{Problem: errcode.From(err)}
 	}
 	return m.records(), Verdict{}
 }
 
-// withoutSpared keeps a retirement from ending a tag that an alias has come to name since the retirement chose it.
-func (t *Table) withoutSpared(c Change) Change {
+// Sparing keeps a retirement from ending a tag that an alias has come to name since the retirement chose it, or that any of some
+// silent sites may have given one. It returns other changes as they are.
+func (t *Table) Sparing(c Change, silent []string) Change {
 	c.Commit = slices.DeleteFunc(slices.Clone(c.Commit), func(tombstone wire.Binding) bool {
 		now, _ := t.Publish(IDOf(tombstone))
-		return c.Retires && now.Live() && t.Spared(now.Name, now.Tag)
+		return c.Retires && now.Live() && (t.Spared(now.Name, now.Tag) || t.MayBeAliased(now, silent))
 	})
 	return c
 }

@@ -28,6 +28,9 @@ type record struct {
 	Withdrawn *PublishID    `json:"withdrawn,omitempty"`
 	Freed     *PublishID    `json:"freed,omitempty"`
 	Move      *Move         `json:"move,omitempty"`
+	Unheard   *Absence      `json:"unheard,omitempty"`
+	Heard     *Absence      `json:"heard,omitempty"`
+	Holes     []uint64      `json:"holes,omitempty"`
 }
 
 // Change is a command for the voters' leader. It sets one field. Deciding it twice, or late, undoes nothing.
@@ -92,6 +95,9 @@ func (c Change) Subject() string {
 	return ""
 }
 
+// IsEmpty reports whether a change has nothing left to decide.
+func (c Change) IsEmpty() bool { return c.Subject() == "" }
+
 // Commits returns the changes that commit some publishes of one name.
 func Commits(publishes []wire.Binding) (changes []Change) {
 	const most = 16
@@ -134,7 +140,7 @@ func (t *Table) Decide(command []byte, now time.Time) (records [][]byte, answer 
 	case err == nil && c.Free != nil:
 		return [][]byte{encode(record{Freed: new(IDOf(*c.Free))})}, encode(Verdict{})
 	case err == nil && len(c.Commit) > 0:
-		c = t.withoutSpared(c)
+		c = t.Sparing(c, nil)
 		return append(c.reasons(), Records(c.Commit...)...), encode(Verdict{})
 	case err == nil && c.Move != nil && c.Move.valid():
 		records, verdict := t.decideMove(*c.Move)
@@ -182,6 +188,14 @@ func (t *Table) MergeRecord(text []byte) (changed bool) {
 	case err == nil && r.Move != nil && r.Move.valid():
 		if changed = t.addText(text); changed {
 			t.addMove(*r.Move)
+		}
+	case err == nil && (r.Unheard != nil || r.Heard != nil):
+		changed = t.addText(text)
+		t.mergeAbsence(*cmp.Or(r.Heard, r.Unheard), r.Heard != nil)
+	case err == nil && r.Holes != nil:
+		changed = t.addText(text)
+		for _, content := range r.Holes {
+			put(&t.holes, content, true)
 		}
 	case err == nil && r.Home != nil:
 		if changed = t.addText(text); changed {

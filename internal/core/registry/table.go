@@ -51,6 +51,11 @@ type Table struct {
 	freed map[PublishID]bool
 	// aliases has the moves of each, by name and then by alias.
 	aliases map[string]map[string]moves
+	// unheard has the authors of the absences that stand, by site and then by key. Heard has those that have been lifted.
+	unheard map[string]map[uint64][]string
+	heard   map[Absence]bool
+	// holes has the contents that were published from files with holes.
+	holes map[uint64]bool
 
 	// registers has the text of each register, by key. The maps after it have their values.
 	registers map[uint64]register

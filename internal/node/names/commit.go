@@ -88,8 +88,10 @@ func (s *Service) serveChange(ctx context.Context, _ wire.Link, request *wire.Na
 		case err != nil:
 		case request.Relay:
 			reply.Unanswered = c.relay(ctx, *request)
-		case change.Lapse == nil && s.replica.Status().Full: // What room is left is for this site's own changes.
+		case !request.Refer && change.Lapse == nil && s.replica.Status().Full: // What room is left is for this site's own changes.
 			err = s.errFull()
+		case request.Refer, request.Decide:
+			return c.arbitrate(ctx, *request, change)
 		default:
 			err = s.commit(ctx, func(string) {}, change)
 		}

@@ -36,11 +36,13 @@ type meetings struct {
 // meeting has the parts of one tag.
 type meeting struct {
 	parts map[source.Part]*waitingPart
-	// files has theirs by path. Mentions counts each for every part that has it, or that names it as a shard.
+	// files has theirs by path. Mentions counts each for every part that has it, or that names it as a shard, and the parts' tensors.
 	files               map[string]*sharedFile
 	pathBytes, mentions int
 	// failure is the last that has ended the commands of its parts.
 	failure failure
+	// failed has the ranks that have lately said so.
+	failed map[source.Part]failedRank
 }
 
 type sharedFile struct {
@@ -49,11 +51,11 @@ type sharedFile struct {
 }
 
 type waitingPart struct {
-	sum    manifest.Hash
-	files  []*sharedFile
-	shards source.Shards
-	holder wire.Keeper
-	heard  time.Time
+	sum            manifest.Hash
+	files          []*sharedFile
+	shards         source.Shards
+	holder         wire.Keeper
+	arrived, heard time.Time
 	// number is drawn when it arrives, and echoed is the Company of its last call.
 	number, echoed uint64
 	// problem is set once the publishing of the whole has failed for good.
@@ -68,13 +70,16 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 	held := ms.expire(now)
 	m := ms.byTag[tag]
 	if m == nil {
-		m = &meeting{parts: map[source.Part]*waitingPart{}, files: map[string]*sharedFile{}}
+		m = &meeting{parts: map[source.Part]*waitingPart{}, files: map[string]*sharedFile{}, failed: map[source.Part]failedRank{}}
 	}
 	own := m.parts[call.Part]
 	if own != nil && own.sum != call.Sum {
 		own = nil
 	}
 	switch {
+	case call.Withdrawn && call.Shards.Failed != "":
+		ms.byTag[tag] = m
+		return m.hearFailure(call, now), nil
 	case call.Withdrawn:
 		if own != nil {
 			m.remove(call.Part)
@@ -91,7 +96,7 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 	case now.Sub(m.failure.at) < min(call.Waited-time.Millisecond, partLife):
 		// It was being kept out then, and would now wait for parts that have ended.
 		return wire.PartReply{}, m.failure.err
-	case held+len(call.Files)+len(call.Shards.Named)/mentionsPerFile > maxMeetingFiles:
+	case held+len(call.Files)+call.Shards.Mentions()/mentionsPerFile > maxMeetingFiles:
 		return wire.PartReply{}, errcode.New(errcode.Unavailable, "too many other parts are waiting at the coordinator")
 	}
 	if problem := m.check(call, now); problem != nil {
@@ -116,7 +121,8 @@ func (ms *meetings) expire(now time.Time) (files int) {
 				m.remove(part)
 			}
 		}
-		if files += len(m.files) + m.mentions/mentionsPerFile; len(m.parts) == 0 && now.Sub(m.failure.at) > partLife {
+		maps.DeleteFunc(m.failed, func(_ source.Part, rank failedRank) bool { return now.Sub(rank.heard) > partLife })
+		if files += len(m.files) + m.mentions/mentionsPerFile; len(m.parts)+len(m.failed) == 0 && now.Sub(m.failure.at) > partLife {
 			delete(ms.byTag, tag)
 		}
 	}
@@ -125,7 +131,7 @@ func (ms *meetings) expire(now time.Time) (files int) {
 
 // add takes in a part that has passed check.
 func (m *meeting) add(call wire.PartCall, now time.Time) {
-	p := &waitingPart{sum: call.Sum, shards: call.Shards, holder: call.Holder, heard: now, number: rand.Uint64()}
+	p := &waitingPart{sum: call.Sum, shards: call.Shards, holder: call.Holder, arrived: now, heard: now, number: rand.Uint64()}
 	for _, e := range call.Files {
 		f := m.files[e.Path]
 		if f == nil {
@@ -135,7 +141,7 @@ func (m *meeting) add(call wire.PartCall, now time.Time) {
 		f.parts++
 		p.files = append(p.files, f)
 	}
-	m.parts[call.Part], m.mentions = p, m.mentions+len(p.files)+len(p.shards.Named)
+	m.parts[call.Part], m.mentions = p, m.mentions+len(p.files)+p.shards.Mentions()
 }
 
 func (m *meeting) remove(part source.Part) {
@@ -146,7 +152,7 @@ func (m *meeting) remove(part source.Part) {
 			m.pathBytes -= len(f.Path)
 		}
 	}
-	m.mentions -= len(m.parts[part].shards.Named)
+	m.mentions -= m.parts[part].shards.Mentions()
 	delete(m.parts, part)
 }
 
@@ -265,9 +271,9 @@ func (m *meeting) divide(whole []source.Entry, count int) (_ wire.Division, hold
 
 // checkShards is [source.CheckShards] for a meeting that has all its parts.
 func (m *meeting) checkShards() *errcode.Error {
-	var parts []source.Shards
-	for _, p := range m.parts {
-		parts = append(parts, p.shards)
+	parts := make([]source.Shards, len(m.parts))
+	for part, p := range m.parts {
+		parts[part.Index-1] = p.shards
 	}
 	return source.CheckShards(parts, slices.Sorted(maps.Keys(m.files)))
 }

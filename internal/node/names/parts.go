@@ -35,6 +35,9 @@ var errPartsChanged = errcode.New(errcode.Unavailable, "a part has been withdraw
 func (s *Service) PublishPart(ctx context.Context, target source.Target, part source.Part, shards source.Shards,
 	files []source.Entry, waiting func(reason string),
 ) (Outcome, error) {
+	if shards.Failed != "" {
+		return Outcome{}, s.announceFailure(ctx, target, part, shards)
+	}
 	p := &participant{
 		Service: s, target: target, files: files, shards: shards, waiting: waiting, began: time.Now(),
 		call: wire.PartCall{Name: target.Repo, Tag: target.Revision, Part: part, Sum: source.Listing{Files: files}.Sum()},
@@ -293,7 +296,7 @@ func (p *participant) join(ctx context.Context, met wire.PartReply) (Outcome, er
 			switch reply, err := p.attend(ctx, &call, context.Context.Err); {
 			case reply.Whole != nil:
 				complete = time.Time{}
-			case err != nil || reply.Lacking == 0:
+			case err != nil && errcode.From(err).Passing(), err == nil && reply.Lacking == 0:
 				complete = time.Now()
 			}
 		}

@@ -355,6 +355,7 @@ func (s *Service) bind(ctx context.Context, waiting func(reason string), proposa
 	if bound = s.outcomeOf(proposal); bound.Sequence > 0 { // An answer was lost, or a slow site has given none in time.
 		return bound, true, nil
 	}
+	s.noteUnheard(proposal, d.unanswered)
 	reply, err := call.Coordinator(ctx, s.calls, &wire.ReferTag{Proposal: proposal})
 	switch {
 	case err != nil:

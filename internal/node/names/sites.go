@@ -57,6 +57,7 @@ func (c *coordinator) keepPolling(p *poller) {
 	for c.ctx.Err() == nil {
 		changed := c.table.watch(func(*registry.Table) {})
 		c.poll(p)
+		c.noteHeard(p)
 		select {
 		case <-c.ctx.Done():
 		case <-changed:

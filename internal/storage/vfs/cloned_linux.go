@@ -19,9 +19,10 @@ type fiemap struct {
 	start, length           uint64
 	flags, mapped, count, _ uint32
 	extent                  struct {
-		_     [5]uint64
-		flags uint32
-		_     [3]uint32
+		logical, _, length uint64
+		_                  [2]uint64
+		flags              uint32
+		_                  [3]uint32
 	}
 }
 

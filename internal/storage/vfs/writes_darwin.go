@@ -1,6 +1,10 @@
 package vfs
 
-import "os"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 // WriteWatch proves nothing on this system.
 type WriteWatch struct{}
@@ -13,3 +17,15 @@ func (*WriteWatch) Untouched(int, *os.File) bool { return false }
 
 // Close does nothing.
 func (*WriteWatch) Close() {}
+
+// Writers finds none on this system.
+type Writers struct{}
+
+// Has reports false.
+func (*Writers) Has(*os.File) bool { return false }
+
+// HasHoles reports whether some of a file was never written. It moves the file's offset.
+func HasHoles(file *os.File, size int64) bool {
+	hole, err := file.Seek(0, unix.SEEK_HOLE)
+	return err == nil && hole < size
+}

@@ -14,8 +14,7 @@ import (
 // need not move them.
 //
 // Every write needs a descriptor or a mapping that is open for writing, or else is a truncation by name. If one is still open, the kernel
-// refuses a read lease. If it has been closed, inotify has said so before the lease could be granted. The lease is given back at once,
-// because a writer would have to wait for it.
+// refuses a read lease. If it has been closed, inotify has said so before the lease could be granted.
 //
 // The zero value is ready, and safe for concurrent use. Close must follow.
 type WriteWatch struct {
@@ -67,8 +66,7 @@ func (w *WriteWatch) Untouched(number int, file *os.File) bool {
 		return false
 	}
 	w.Add(number, file)
-	_, refusal := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // It fails only if there was no lease.
+	refusal := tryReadLease(file)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
