@@ -13,7 +13,7 @@ from pathlib import Path
 from kettle._command import KettleError, flags, output, running
 from kettle._names import alias, aliases, names, tags
 from kettle._release import Release, open
-from kettle._steps import Step, publish_tensors
+from kettle._steps import Step, publish_files, publish_options, publish_tensors
 from kettle._updates import Update, updates
 from kettle._watch import Version, watch
 
@@ -73,12 +73,8 @@ def publish(
     every rank must call it, and each returns once the whole is published.
     `keep` then unpublishes all but so many of the latest tags.
     """
-    options = flags(include, exclude, timeout)
-    if part is not None:
-        options.append(f"--part={part[0]}/{part[1]}")
-    if keep is not None:
-        options.append(f"--keep={keep}")
-    return output("publish", *options, "--", fspath(path), name)
+    options = flags(include, exclude) + publish_options(part, keep, timeout)
+    return publish_files(fspath(path), name, options)
 
 
 @contextmanager

@@ -6,9 +6,9 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from typing import IO
+from typing import IO, Any
 
 TIMED_OUT = 5
 """The command's exit code for a wait that took too long."""
@@ -19,11 +19,42 @@ _starting = threading.RLock()
 The child would inherit the command's ends of the pipes, whose readers would then wait
 until the child had ended.
 """
+_tied: set[int] = set()
+"""The inputs of the commands that must end with this process."""
+
+
+def _untie_child() -> None:
+    """Let go of those inputs. The numbers stay taken, since objects still have them."""
+    _starting.release()
+    while _tied:
+        nothing = os.open(os.devnull, os.O_WRONLY)
+        os.dup2(nothing, _tied.pop(), inheritable=False)
+        os.close(nothing)
+
+
 os.register_at_fork(
     before=_starting.acquire,
     after_in_parent=_starting.release,
-    after_in_child=_starting.release,
+    after_in_child=_untie_child,
 )
+
+
+@contextmanager
+def letting_others_start() -> Iterator[None]:
+    """Wrap a wait for another thread's command.
+
+    A signal handler may be waiting in the middle of its own thread's start or fork.
+    """
+    depth = 0
+    try:
+        with suppress(RuntimeError):  # This thread does not have the lock, or no more.
+            while True:
+                _starting.release()
+                depth += 1
+        yield
+    finally:
+        for _ in range(depth):
+            _starting.acquire()
 
 
 class KettleError(Exception):
@@ -42,19 +73,23 @@ class Command:
     """A running command. It passes on what that reports, and keeps its last error."""
 
     def __init__(self, process: "subprocess.Popen[str]") -> None:
-        assert process.stdin and process.stdout and process.stderr
+        assert process.stdin and process.stdout
         self.stdin: IO[str] = process.stdin
         self.stdout: IO[str] = process.stdout
         self._process = process
         self._parent = os.getpid()
         self._error = ""
-        self._relay = threading.Thread(
-            target=self._pass_on, args=(process.stderr,), daemon=True
-        )
-        self._relay.start()
+        relay = threading.Thread(target=self._pass_on, daemon=True)
+        try:
+            relay.start()
+            self._finish_relay: Callable[[], None] = relay.join
+        except RuntimeError:  # Python refuses threads in an exit handler.
+            self._finish_relay = self._pass_on
 
-    def _pass_on(self, stderr: IO[str]) -> None:
-        with stderr:
+    def _pass_on(self) -> None:
+        if not self._process.stderr or self._process.stderr.closed:
+            return
+        with self._process.stderr as stderr:
             for line in stderr:
                 with suppress(Exception):  # A broken log must not end the command.
                     print(line, end="", file=sys.stderr)
@@ -96,48 +131,74 @@ class Command:
         That takes its answer as well as status 0, since a program that ignores SIGCHLD,
         or reaps every child, is told 0 for any status.
         """
+        self._finish_relay()
         code = self._process.wait()
-        self._relay.join()
         if code or not answered:
             raise KettleError(code or 1, self._error or "kettle was ended")
 
 
 @contextmanager
 def running(
-    *arguments: str, holds: bool = False, pass_fds: Sequence[int] = ()
+    *arguments: str,
+    holds: bool = False,
+    tied: bool = False,
+    quiet: bool = False,
+    pass_fds: Sequence[int] = (),
+    variables: Mapping[str, str] | None = None,
 ) -> Iterator[Command]:
     """Run the command for no longer than the block.
 
     One that holds a folder must outlast the signals that the program handles. It ends
-    when it reads a line, or with the program, when its pipes close.
+    when it reads a line, or when the program and all that it has forked have ended.
+    One that is tied is alike, but ends with this process.
     """
+    owned = holds or tied
+    environment = {**os.environ, **(variables or {})}
     with _starting:
         process = subprocess.Popen(
             ["kettle", *arguments],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
+            stderr=subprocess.DEVNULL if quiet else subprocess.PIPE,
             encoding="utf-8",
             errors="surrogateescape",
-            start_new_session=holds,
+            start_new_session=owned,
             pass_fds=pass_fds,
-            env={**os.environ, "KETTLE_WATCH_OWNED": "1"} if holds else None,
+            env={**environment, "KETTLE_WATCH_OWNED": "1"} if owned else environment,
         )
-    assert process.stdin and process.stdout
+        assert process.stdin and process.stdout
+        stdin = process.stdin.fileno()
+        if tied:
+            _tied.add(stdin)
     with process.stdin, process.stdout:
         try:
             yield Command(process)
         finally:
-            if holds and process.poll() is None:
+            _tied.discard(stdin)
+            if owned and process.poll() is None:
                 with suppress(BrokenPipeError):  # A forked worker may have the pipe.
-                    os.write(process.stdin.fileno(), b"\n")
+                    os.write(stdin, b"\n")
             process.terminate()
+            _discard_output(process, process.stdout.fileno())
             process.wait()
 
 
-def output(*arguments: str) -> str:
-    """Run the command, and return the line that it prints."""
-    with running(*arguments) as command:
+def _discard_output(process: "subprocess.Popen[str]", output: int) -> None:
+    """Read until the command ends, which it cannot while it waits to write.
+
+    To close the pipe would not do, since a forked worker may have it too.
+    """
+    with selectors.PollSelector() as selector:
+        selector.register(output, selectors.EVENT_READ)
+        while process.poll() is None:
+            with suppress(BlockingIOError):
+                if selector.select(0.01) and not os.read(output, 1 << 16):
+                    return
+
+
+def output(*arguments: str, **manner: Any) -> str:
+    """Run the command as `running` does, and return the line that it prints."""
+    with running(*arguments, **manner) as command:
         line = command.stdout.read()
         command.check(answered=line.endswith("\n"))
     return line.removesuffix("\n")

@@ -4,16 +4,17 @@ The result depends only on the tensors' names, types and shapes. So the same ten
 give the same identifier, and any change here changes the identifiers of later steps.
 """
 
+import hashlib
 import json
 import math
 import struct
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 from kettle._arrays import type_of
-from kettle._release import INDEX
 from kettle._safetensors import TYPES, Tensor
+from kettle._shards import INDEX
 from kettle._stream import run
 
 SHARD_SIZE = 128 << 20
@@ -46,6 +47,11 @@ def lay_out(state: Mapping[str, Any], own_part: int | None) -> list[File]:
         for number, group in enumerate(groups, 1)
     ]
     return [*shards, _index(shards)] if own_part is None and shards else shards
+
+
+def digest(shards: Sequence[File]) -> str:
+    """Stand for the names, types and shapes of some shards' tensors."""
+    return hashlib.sha256(b"".join(shard.head for shard in shards)).hexdigest()
 
 
 def _describe(name: str, value: Any) -> Tensor:

@@ -35,10 +35,8 @@ def aliases(name: str, *, timeout: float | None = None) -> dict[str, str]:
 
 def alias(name: str, tag: str | None, *, timeout: float | None = None) -> None:
     """Make NAMESPACE/NAME@ALIAS stand for a tag, or remove the alias with None."""
-    if tag is None:
-        output("alias", "--remove", "--json", *flags((), (), timeout), "--", name)
-    else:
-        _ask("alias", timeout, name, tag)
+    arguments = ("--remove", "--", name) if tag is None else ("--", name, tag)
+    output("alias", "--json", *flags((), (), timeout), *arguments, tied=True)
 
 
 def _ask(command: str, timeout: float | None, *arguments: str) -> Any:

@@ -2,9 +2,9 @@
 
 import mmap
 import os
-import threading
 import weakref
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 from kettle import _memory
@@ -53,23 +53,25 @@ class Snapshot:
 
 
 class Spares:
-    """Snapshots that are free. New memory takes several times as long to fill."""
+    """Snapshots that are free. New memory takes several times as long to fill.
+
+    It takes no lock, since a signal handler may publish.
+    """
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
         self._free: list[Snapshot] = []
 
     def take(self, sizes: Sequence[int]) -> Snapshot:
-        with self._lock:
-            for snapshot in reversed(self._free):
-                if snapshot.sizes == sizes:
+        for snapshot in self._free[::-1]:
+            if snapshot.sizes == sizes:
+                with suppress(ValueError):  # Another caller may have been faster.
                     self._free.remove(snapshot)
                     return snapshot
         return Snapshot(sizes)
 
     def give(self, snapshot: Snapshot) -> None:
-        with self._lock:
-            self._free = [*self._free, snapshot][-MAX_SPARE:]
+        self._free.append(snapshot)
+        del self._free[:-MAX_SPARE]
 
 
 def _close(descriptors: list[int]) -> None:

@@ -121,7 +121,7 @@ class Publishing(unittest.TestCase):
     def test_a_failure_is_raised_by_a_later_call(self) -> None:
         state = {"w": np.ones(3)}
         step = kettle.publish_tensors(state, "unlisted/name@1")
-        step._ended.wait()
+        step._await()
         with self.assertRaisesRegex(kettle.KettleError, "unlisted/name@1"):
             kettle.publish_tensors(state, "team/after@1")
         kettle.publish_tensors(state, "team/after@2").wait()

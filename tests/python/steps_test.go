@@ -53,3 +53,8 @@ func TestStepsStayExactAndInOrderWhileDaemonsAreKilled(t *testing.T) {
 		t.Errorf("the tags are %q", tags)
 	}
 }
+
+func TestNoFailedStepIsLostOrHangsItsProgram(t *testing.T) {
+	s := newSite(t, 2)
+	s.on(0).Run(0, s.python, "-W", "error", s.script("failures.py"))
+}
