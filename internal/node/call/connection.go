@@ -112,9 +112,6 @@ func (c *Calls) look(p *pending) (moved bool) {
 	if conn.link == nil {
 		return false
 	}
-	if p.long && c.byPeer[conn.peer] == conn { // Later calls get a link of their own, and do not wait behind the long message.
-		delete(c.byPeer, conn.peer)
-	}
 	moved, p.working = p.working, false
 	if tunnel, ok := conn.link.(interface{ InSession() bool }); ok && tunnel.InSession() {
 		return moved || p.long // Such a link counts no bytes, but ends if its peer falls silent.
@@ -159,8 +156,9 @@ func (conn *connection) carried() int64 {
 	return conn.link.Progress() + conn.link.Delivery().Acknowledged
 }
 
+// connect returns a link on which a call does not wait behind a long message.
 func (c *Calls) connect(to Peer) *connection {
-	if conn := c.byPeer[to]; conn != nil {
+	if conn := c.byPeer[to]; conn != nil && conn.long == 0 {
 		conn.idle.Reset(linkLife)
 		return conn
 	}
@@ -232,7 +230,9 @@ func (c *Calls) Received(link wire.Link, m wire.Message) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if conn := c.byLink[link]; conn != nil {
-			conn.take(m)
+			if conn.take(m); len(conn.pending) == 0 && c.byPeer[conn.peer] != conn { // It was left to finish its calls.
+				c.drop(conn)
+			}
 		}
 	}
 }
