@@ -281,6 +281,12 @@ func (n namesHost) Held(files []source.Entry) (bytes int64) {
 // Has implements names.Host.
 func (n namesHost) Has(files []source.Entry) bool { return keptStore(n).Has(files) }
 
+// Empty implements names.Host.
+func (n namesHost) Empty() bool {
+	files, _ := n.store.Size()
+	return files == 0
+}
+
 // Files implements names.Host.
 func (n namesHost) Files(b wire.Binding) []source.Entry {
 	if files := n.CatalogFiles(b); files != nil {
@@ -351,6 +357,15 @@ func (n namesHost) Lasting(ctx context.Context) ([]wire.Keeper, bool, error) {
 		return nil, false, err
 	}
 	return machines, absent, nil
+}
+
+// Racks implements names.Host.
+func (n namesHost) Racks(ctx context.Context) (map[wire.Addr]string, error) {
+	var racks map[wire.Addr]string
+	if err := n.loop.CallWithin(ctx, func() { racks = n.core.Racks() }); err != nil {
+		return nil, err
+	}
+	return racks, nil
 }
 
 // Complete implements names.Host. A file behind a secret query has no pull by identifier, so its digits name nothing.

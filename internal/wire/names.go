@@ -174,6 +174,8 @@ type NameGreeting struct {
 	Informed bool `cbor:"3,keyasint,omitzero"`
 	// Notice is the Version of the last that the sender has had.
 	Notice uint64 `cbor:"4,keyasint,omitzero"`
+	// Founded is set if the sender knows that its site has voters.
+	Founded bool `cbor:"5,keyasint,omitzero"`
 }
 
 func (*NameGreeting) returns(NameNotice) {}
@@ -187,8 +189,9 @@ type NameNotice struct {
 	// Wanted are the keys of the bindings that have no keeper. A member that has the files of one reports that.
 	Wanted   []uint64 `cbor:"3,keyasint,omitempty"`
 	Warnings []string `cbor:"4,keyasint,omitempty"`
-	// Informed is as in NameGreeting.
+	// Informed and Founded are as in NameGreeting.
 	Informed bool `cbor:"5,keyasint,omitzero"`
+	Founded  bool `cbor:"6,keyasint,omitzero"`
 }
 
 func (*NameNotice) returns(NameGreeting) {}
@@ -235,7 +238,7 @@ type PlaceCopy struct {
 	Hints  PlaceHints `cbor:"4,keyasint,omitzero"`
 }
 
-// PlaceHints say which machines would have a new release soonest. They only choose among machines that are equally safe.
+// PlaceHints say which machines would have a new release soonest. Apart from Handover, they only choose among machines that are equally safe.
 type PlaceHints struct {
 	// Slow have lately been slower than another machine, and Begun are taking the files already.
 	Slow  []Addr `cbor:"1,keyasint,omitempty"`
@@ -246,6 +249,10 @@ type PlaceHints struct {
 	// Share is set, in place of those, for a share of a release with a name. The shares of one name take turns at the machines.
 	Share int    `cbor:"5,keyasint,omitzero"`
 	Name  string `cbor:"6,keyasint,omitzero"`
+	// Handover is set for a drain, which takes no spot machine while the fleet has a lasting one.
+	Handover bool `cbor:"7,keyasint,omitzero"`
+	// Second comes with Share if PlaceCopy.Beside is the share's first keeper, and not only the machine that asks.
+	Second bool `cbor:"8,keyasint,omitzero"`
 }
 
 func (*PlaceCopy) returns(PlaceReply) {}
@@ -274,6 +281,8 @@ func (r *PlaceReply) valid() bool {
 // FindKeepers asks a coordinator which lasting machines have promised a whole copy of the binding with a key, or of one of its shares.
 type FindKeepers struct {
 	Key uint64 `cbor:"1,keyasint"`
+	// Unkept, in place of Key, asks which releases and shares have no such machine.
+	Unkept bool `cbor:"2,keyasint,omitzero"`
 }
 
 func (*FindKeepers) returns(KeeperList) {}
@@ -281,6 +290,8 @@ func (*FindKeepers) returns(KeeperList) {}
 // KeeperList answers a FindKeepers. It has a keeper once for each such copy, which is the only one in its Copies.
 type KeeperList struct {
 	Keepers []Keeper `cbor:"1,keyasint,omitempty"`
+	// Unkept has the keys that FindKeepers.Unkept asks for, in order.
+	Unkept []uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 func (r *KeeperList) valid() bool { return all(r.Keepers, Keeper.valid) }

@@ -65,6 +65,8 @@ type recruiter struct {
 	// twoRacks is set if one rack will not do while the site has another. Settled is the node with which it had to, until reconsider.
 	twoRacks bool
 	settled  *wire.Keeper
+	// sawAbsentRack is set once the coordinator has named a rack that does not answer, which the register need not have.
+	sawAbsentRack bool
 }
 
 // failure is why a node did not become a keeper.
@@ -156,6 +158,7 @@ func (r *recruiter) recall(ctx context.Context, count int) {
 			}
 			r.chosen = slices.Insert(r.chosen, 0, node)
 			r.chosen = r.chosen[:min(count, len(r.chosen))]
+			r.reconsider(count) // Another rack may have been awaited.
 		}
 		return whole || err != nil && !errors.Is(err, errStalled)
 	})
@@ -207,6 +210,7 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 // placement returns the question of whom to ask next, for a copy beside this machine's.
 func (r *recruiter) placement() wire.PlaceCopy {
 	query := r.newPlacement(r.binding, r.size)
+	query.Hints.Handover = r.handsOver
 	if r.mayKeep {
 		query.Except = nil
 	}
@@ -221,7 +225,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 	for len(r.chosen) < count {
 		query := r.placement()
 		if len(r.chosen) > 0 {
-			query.Beside = r.chosen[0]
+			query.Beside, query.Hints.Second = r.chosen[0], true
 		}
 		if r.settled != nil { // It comes before any machine of another site.
 			query.Except = slices.DeleteFunc(query.Except, func(addr wire.Addr) bool { return addr == r.settled.Addr })
@@ -232,7 +236,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		}
 		// Those that have never been asked come first, and the rest take turns.
 		candidates := slices.DeleteFunc(placed.Candidates, func(node wire.Keeper) bool {
-			return node.Addr == r.cfg.Self && !r.mayKeep || hasNode(r.chosen, node)
+			return node.Addr == r.cfg.Self && !r.mayKeep || hasNode(r.chosen, node) || !r.mayRelyOn(node)
 		})
 		where := "other machine"
 		offersRack := func(node wire.Keeper) bool { return inOtherRack(node, query.Beside) && !r.failed[node.Addr].retires() }
@@ -270,6 +274,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 func (r *recruiter) preferOtherRack(near wire.Keeper, absent wire.Addr) (_ wire.Keeper, now bool) {
 	if absent.IsValid() {
 		clear(r.askedAgain)
+		r.sawAbsentRack = true
 		r.say(fmt.Sprintf("%s needs a copy in another rack, and %s does not answer; bring it back, or run `kettle give-up` if it is lost",
 			r.binding, absent))
 		return near, false
@@ -295,7 +300,7 @@ func (r *recruiter) reconsider(count int) {
 	}
 	pair := append([]wire.Keeper{r.asKeeper()}, r.chosen...)[count-1:]
 	isOther := func(rack string) bool { return rack != pair[0].Rack }
-	if registry.SameRack(pair[0], pair[1]) && slices.ContainsFunc(slices.Collect(maps.Values(r.replica.Racks())), isOther) {
+	if registry.SameRack(pair[0], pair[1]) && (r.sawAbsentRack || slices.ContainsFunc(slices.Collect(maps.Values(r.replica.Racks())), isOther)) {
 		r.chosen, r.settled = r.chosen[:count-1], &pair[1]
 		delete(r.failed, r.settled.Addr)
 	}
