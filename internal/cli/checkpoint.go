@@ -28,12 +28,13 @@ var errEmptyWeights = errors.New("the file is empty")
 // checkCheckpoint fails if the files of a command are unfinished. Its result has what the other parts must supply, if there are any.
 // A file that is neither in a folder nor a part needs no others.
 func checkCheckpoint(ctx context.Context, files []local.Addition, folder bool, filter source.Filter, part source.Part) (source.Shards, error) {
-	holes, err := checkWritten(ctx, files, errcode.Invalid)
+	isLone := !folder && part.Count == 0
+	holes, err := checkWritten(ctx, files, isLone, errcode.Invalid)
 	if err != nil {
 		return source.Shards{}, err
 	}
 	var paths []string
-	if folder || part.Count > 0 {
+	if !isLone {
 		for _, f := range files {
 			paths = append(paths, f.Path)
 		}
@@ -51,10 +52,11 @@ func checkCheckpoint(ctx context.Context, files []local.Addition, folder bool, f
 }
 
 // checkWritten fails with a kind of error if a process can still write to weights or an index. It returns the weights that have holes.
-func checkWritten(ctx context.Context, files []local.Addition, kind errcode.Kind) (holes []string, _ error) {
+// A file that is published alone counts as weights, whatever its name.
+func checkWritten(ctx context.Context, files []local.Addition, isLone bool, kind errcode.Kind) (holes []string, _ error) {
 	var writers vfs.Writers
 	for _, f := range files {
-		isWeights := safetensors.IsWeights(f.Path, f.Size) || len(files) == 1
+		isWeights := isLone || safetensors.IsWeights(f.Path)
 		if f.Frozen || !isWeights && !safetensors.IsIndex(f.Path) {
 			continue
 		}

@@ -40,7 +40,7 @@ func (s savedFiles) open(ctx context.Context, part source.Part) (offer, error) {
 		if err := checkUnchanged(ctx, s.path, s.filter, entries); err != nil {
 			return err
 		}
-		if _, err := checkWritten(ctx, o.files, errcode.Changed); err != nil || !folder { // A save may have begun since.
+		if _, err := checkWritten(ctx, o.files, !folder && part.Count == 0, errcode.Changed); err != nil || !folder { // A save may have begun since.
 			return err
 		}
 		return report.noteLeftOut(ctx, s.path, s.filter)

@@ -103,7 +103,7 @@ Each part of a large release has its own two machines, so none needs room for al
 func (o *releaseOptions) addFlags(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.StringVar(&o.part, "part", "", "PATH is part `I/N` of the release, and other commands have the rest")
-	f.Var((*config.Count)(&o.keep), "keep", "then unpublish all but the latest `N` tags of the name, and those with an alias (default all stay)")
+	f.Var((*config.Count)(&o.keep), "keep", "then unpublish all but the latest `N` tags of the name, and those with an alias or an order (default all stay)")
 	o.publishOptions.addFlags(cmd)
 }
 

@@ -5,6 +5,7 @@ Found by: an independent test of b7b3db12, and the known issues.
 2027-01-10
 
 With no fault, `alias` in one site exited 3 and yet had moved, to a tag that `--keep` in another site had just retired. The next `--keep` then retired the step that the alias had named. In a split, one site retired what the other's alias named.
+For the same reason, a publish and a move in any site but the first could give a tag and an alias one spelling.
 
 **Cause.** Each site's voters decided moves and retirements alone.
 

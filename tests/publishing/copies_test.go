@@ -304,7 +304,8 @@ func pullARetiredStep(t *testing.T, grace string, stop time.Duration) error {
 	dir := f.Me().Home
 	pulling := slow.Start("kettle", "pull", "--data", slow.Data, "team/policy@v1", "--to", dir, "--timeout", "2m")
 	f.Await("the pull has begun", func() bool { return strings.Contains(slow.Status(), "model.safetensors") })
-	f.kettle(0, f.here[0], "publish", f.write(map[string][]byte{"config.json": []byte("two")}), "team/policy@v2", "--keep", "1")
+	f.kettle(0, f.here[0], "publish", f.write(map[string][]byte{"model.bin": []byte("two")}), "team/policy@v2", "--keep", "1")
+	f.wantTags(f.here[0], "v2")
 	for _, keeper := range f.here {
 		keeper.Stop()
 	}

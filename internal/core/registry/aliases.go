@@ -105,13 +105,32 @@ func (t *Table) Move(m Move) (made Move, replaced bool) {
 	return history.seen[m.ID], history.replaced[m.ID]
 }
 
-// Spared reports whether an alias names a tag. Both tags of a conflict are spared. So is the tag that an alias named before, if the
+// Spared reports whether an alias or a standing order names a tag. Both tags of a conflict are spared. So is the tag that an alias named before, if the
 // alias has lost its present tag to a retirement that did not know of the move.
 func (t *Table) Spared(name, tag string) bool {
 	for _, history := range t.aliases[strings.ToLower(name)] {
 		for _, m := range history.last {
 			namedBefore := slices.ContainsFunc(m.Replaces, func(id uint64) bool { return history.seen[id].Tag == tag })
 			if m.Tag == tag || namedBefore && slices.ContainsFunc(t.Tagged(name, m.Tag), t.Retired) {
+				return true
+			}
+		}
+	}
+	return t.isOrdered(name, tag)
+}
+
+// isOrdered reports whether an order stands for one tag of a name, by that tag or by its commit.
+func (t *Table) isOrdered(name, tag string) bool {
+	for _, o := range t.orders {
+		repo, revision, _ := strings.Cut(o.Target, "@")
+		if o.Ended || !strings.EqualFold(repo, name) {
+			continue
+		}
+		if revision = source.ShortRevision(revision); revision == tag {
+			return true
+		}
+		if len(revision) >= source.MinShortID && !source.MeansLatest(revision) {
+			if b, err := t.resolveTag(source.Target{Repo: name, Revision: revision}); err == nil && b.Tag == tag {
 				return true
 			}
 		}
@@ -161,7 +180,7 @@ func (t *Table) decideMove(m Move) (records [][]byte, _ Verdict) {
 	return m.records(), Verdict{}
 }
 
-// Sparing keeps a retirement from ending a tag that an alias has come to name since the retirement chose it, or that any of some
+// Sparing keeps a retirement from ending a tag that an alias or an order has come to name since the retirement chose it, or that any of some
 // silent sites may have given one. It returns other changes as they are.
 func (t *Table) Sparing(c Change, silent []string) Change {
 	c.Commit = slices.DeleteFunc(slices.Clone(c.Commit), func(tombstone wire.Binding) bool {

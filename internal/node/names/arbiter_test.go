@@ -176,3 +176,37 @@ func TestAnAliasThatHasLostItsTagToARetirementSparesTheOneBefore(t *testing.T) {
 		f.wantTags(site[1], "v1", "v4")
 	})
 }
+
+func TestATagAndAnAliasOfOneSpellingNeverBothTakeEffect(t *testing.T) {
+	t.Parallel()
+	inEitherSite(t, func(f *fleet, site, _ []*machine) {
+		f.decideTogether(`"move"`, `"bind"`)
+		published := make(chan error)
+		go func() { published <- f.publish(site[0], "best") }()
+		_, moved := site[1].Alias(f.t.Context(), tagOf("best"), "v1", ignore)
+		if bound := <-published; (bound == nil) == (moved == nil) {
+			f.t.Errorf("the publish ends with %v, and the move with %v", bound, moved)
+		}
+	})
+}
+
+func TestARetirementSparesATagThatAnOrderNames(t *testing.T) {
+	t.Parallel()
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		order := func(revision string, generation uint64, ended bool) {
+			o := registry.Order{Generation: generation, Ended: ended}
+			o.Target, o.Newest, o.Interval = "team/Policy@"+revision, 1, time.Minute
+			if err := site[0].commit(f.t.Context(), ignore, registry.Change{Order: &o}); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+		order("main", 1, false)
+		order("v1", 1, false)
+		f.step(site[0], "v2")
+		f.step(site[0], "v3")
+		f.wantTags(site[1], "v1", "v3")
+		order("v1", 2, true)
+		f.step(site[0], "v4")
+		f.wantTags(site[1], "v4")
+	})
+}

@@ -29,7 +29,7 @@ func (s *Service) NoteHoles(files []source.Entry, holes []string) {
 	s.replica.Learn(registry.HoleRecords(keys)...)
 }
 
-// Retire unpublishes all but the latest few tags of a name. The target's own tag stays in any case, and so does any that an alias
+// Retire unpublishes all but the latest few tags of a name. The target's own tag stays in any case, and so does any that an alias or an order
 // names. So do those that are more whole than the target, and those that a silent site has heard of, which the outcome's Caveat names.
 func (s *Service) Retire(ctx context.Context, target source.Target, keep int, waiting func(reason string)) (Outcome, error) {
 	r := &retirement{Service: s, target: target, keep: keep, waiting: waiting}
