@@ -68,6 +68,18 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [The tables of packs took the room of the last files](the-tables-of-packs-took-the-last-files-room.md)
 - [The tables of packs were never read again](the-tables-of-packs-were-never-read-again.md)
 - [Each request to the webseed sorted the whole store](the-webseed-sorted-the-whole-store.md)
+- [A failed step ended in exit 0](a-failed-step-ended-in-exit-0.md)
+- [A publish outlived its trainer](a-publish-outlived-its-trainer.md)
+- [A watcher waited for its own folders, and looked well](a-watcher-waited-for-its-own-folders.md)
+- [An alias raced a retirement](an-alias-raced-a-retirement.md)
+- [An ordered alias in conflict became cache](an-ordered-alias-in-conflict-became-cache.md)
+- [An unfinished step retired the last whole one](an-unfinished-step-retired-the-last-whole-one.md)
+- [`--keep` retired an ordered tag](keep-retired-an-ordered-tag.md)
+- [Leaving a stream early never returned](leaving-a-stream-early-never-returned.md)
+- [One failed step hung every rank](one-failed-step-hung-every-rank.md)
+- [Parts waited behind a long list](parts-waited-behind-a-long-list.md)
+- [Ranks whose tensors made no model retired a good step](ranks-that-made-no-model.md)
+- [`watch` denied an alias while a site was silent](watch-denied-an-alias.md)
 
 ## Found after 0.2.0
 
