@@ -158,7 +158,7 @@ func (a *Attempt) protect(contents *Contents, rivals []Owner) (yielding []invent
 	a.copy.contents, a.rivals = contents, rivals
 	for _, owner := range rivals {
 		if rival := g.copies[owner]; rival != nil && rival.protects() {
-			yielding, rival.yielded = append(yielding, rival.contents.Release), true
+			yielding, rival.yielded = append(yielding, rival.release(owner)), true
 		}
 	}
 	return yielding

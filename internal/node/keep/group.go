@@ -265,14 +265,19 @@ func (g *Group) with(owner Owner, f func(*keptCopy)) {
 func (g *Group) Kept() (releases []inventory.Release, _ error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, c := range g.copies {
+	for owner, c := range g.copies {
 		if c.protects() {
-			r := c.contents.Release
-			r.Promised = c.promised
-			releases = append(releases, r)
+			releases = append(releases, c.release(owner))
 		}
 	}
 	return releases, g.unread()
+}
+
+// release describes a copy that has contents. The caller holds mu.
+func (c *keptCopy) release(owner Owner) inventory.Release {
+	r := c.contents.Release
+	r.Promised, r.Copy = c.promised, owner
+	return r
 }
 
 // Keeps reports whether one of those releases has a file, or may have. It does no I/O.

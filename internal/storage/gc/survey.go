@@ -60,8 +60,8 @@ func (g *Collector) KeptBytes() map[inventory.Reason]int64 {
 	return sizes
 }
 
-// survey describes every stored file. While it fails, nothing may be removed. One ordered copy of each release that
-// yields counts as cache.
+// survey describes every stored file. While it fails, nothing may be removed. The ordered copies that yield count as cache,
+// and no other copy of their versions does.
 func (g *Collector) survey(yielding ...inventory.Release) ([]inventory.File, error) {
 	entries, err := g.kept.Entries()
 	if err != nil {
@@ -76,9 +76,7 @@ func (g *Collector) surveyWith(entries []kept.Entry, yielding ...inventory.Relea
 		return nil, err
 	}
 	for _, old := range yielding {
-		if i := slices.IndexFunc(published, func(r inventory.Release) bool { return r.Ordered && r.Same(old) }); i >= 0 {
-			published = slices.Delete(published, i, i+1)
-		}
+		published = slices.DeleteFunc(published, func(r inventory.Release) bool { return r.Ordered && r.Copy == old.Copy && r.Same(old) })
 	}
 	g.holds.List() // The links of holds that have ended must be gone before the files' links are counted.
 	reasons, frees := g.reasons(entries, published), g.cfg.Store.Frees()

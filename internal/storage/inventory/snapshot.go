@@ -52,6 +52,8 @@ type Release struct {
 	Additions []Addition `json:"-"`
 	// Promised is set once the node's copy of a published or ordered release has been whole, so that others may count on it.
 	Promised bool `json:"-"`
+	// Copy tells apart the node's published or ordered copies. Several may be of one version, each with other files.
+	Copy uint64 `json:"-"`
 	// ByIdentifier is set if it is ordered by its identifier. Such a copy outlasts the addition, tag or origin
 	// that it came from, as a pin does.
 	ByIdentifier bool `json:"-"`
