@@ -42,3 +42,19 @@ func (s *Set) filled(id string) (*hold, map[string]source.Key) {
 	}
 	return nil, nil
 }
+
+// isComplete reports whether a hold's folder has had all its files, so that a job may be reading it. Another caller may be filling
+// it again. The hold may be nil, and the caller holds Set.changing.
+func (h *hold) isComplete() bool {
+	return h != nil && (h.drafts == 0 || !h.Until.IsZero() || len(h.Jobs)+len(h.Volumes) > 0)
+}
+
+// complete returns the folder and the files of a hold, or nothing unless that is complete.
+func (s *Set) complete(id string) (folder string, _ map[string]source.Key) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if h := s.holds[id]; h.isComplete() {
+		return h.folder(), h.files()
+	}
+	return "", nil
+}

@@ -81,7 +81,7 @@ func (s *Set) mendAll(ctx context.Context, doubts map[source.Key]*storage.Record
 	var replace []func()
 	for _, held := range s.List() {
 		d, paths := s.beginMending(held.ID)
-		if d == nil { // It is being filled, or has ended.
+		if d == nil { // It is not complete yet, or has ended.
 			for key := range doubts {
 				left[key] = left[key] || held.Release.Paths[key] != ""
 			}
@@ -108,13 +108,13 @@ func (s *Set) mendAll(ctx context.Context, doubts map[source.Key]*storage.Record
 	return left
 }
 
-// beginMending returns a draft by which a hold's files can be changed, and those files, unless the hold has ended or is being filled.
+// beginMending returns a draft by which a hold's files can be changed, and those files, unless the hold has ended or is not complete yet.
 // The caller must call endMending.
 func (s *Set) beginMending(id string) (*Draft, map[string]source.Key) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	h := s.holds[id]
-	if h == nil || h.drafts > 0 {
+	if !h.isComplete() {
 		return nil, nil
 	}
 	h.menders++
@@ -194,17 +194,13 @@ func (d *Draft) replace(ctx context.Context, e source.Entry) bool {
 // Check reads a hold's folder from the disk, and returns the paths of the files that are missing, wrong or unreadable. It withdraws the
 // wrong ones, and has [Set.Guard] replace them all. It passes over links to sealed files, since a check of the store speaks for those.
 func (s *Set) Check(ctx context.Context, id string) (damaged []string, _ error) {
-	h, paths := s.filled(id)
-	if h == nil {
-		return nil, nil
-	}
-	folder := h.folder()
+	folder, paths := s.complete(id)
 	maps.DeleteFunc(paths, func(path string, key source.Key) bool {
 		return ctx.Err() != nil || s.checkFile(ctx, key, filepath.Join(folder, path)) == nil
 	})
 	s.List() // A hold whose filling has failed ends here.
 	d, _ := s.beginMending(id)
-	if d == nil { // It has ended meanwhile, or is being filled again.
+	if d == nil { // It has ended meanwhile.
 		return nil, ctx.Err()
 	}
 	defer d.endMending()

@@ -98,12 +98,19 @@ func TestABadCopyIsWithdrawnAtOnceAndThenReplaced(t *testing.T) {
 func TestALinkIsWithdrawnOnceTheStoreFindsItsFileBad(t *testing.T) {
 	h := holdFile(t, true)
 	h.guard(t)
+	files := []source.Entry{{Path: "shards/weights", Key: h.key}}
+	second, err := h.set.Begin(t.Context(), 1, source.Listing{Repo: "org/model", Files: files}, files, Terms{}) // It finds the damage, and waits.
+	check(t, err)
+	defer second.Close()
 	flip(t, h.set.store.Path(h.key))
 	file, err := h.set.store.Reopen(t.Context(), h.key)
 	check(t, err)
 	_, err = file.Verify(t.Context())
 	check(t, errors.Join(err, file.Close()))
 	h.await(t, "")
+	if damaged, _ := h.set.Check(t.Context(), h.id); len(damaged) != 1 {
+		t.Errorf("the check finds %q", damaged)
+	}
 	h.store(t)
 	h.await(t, content)
 }
