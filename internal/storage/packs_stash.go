@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/pack"
@@ -66,4 +67,17 @@ func (s *Store) Stashed(ctx context.Context, key source.Key) (files pack.Table, 
 		return nil, nil, resumable
 	}
 	return files, contents, resumable
+}
+
+// FinishPack stores the files of a pack that has all its pieces, but was not sealed and unpacked before the last process ended. It
+// leaves any other pack as it is, unless that has no piece.
+func (s *Store) FinishPack(ctx context.Context, key source.Key) error {
+	f, err := s.Reopen(ctx, key)
+	if err != nil {
+		return err
+	}
+	if f.Held().All() {
+		_, err = f.Seal(ctx)
+	}
+	return errors.Join(err, f.Close())
 }

@@ -42,3 +42,22 @@ func TestAPackThatCannotBeReadAtAStartCostsNothing(t *testing.T) {
 	}
 	pull(nodes[0], id, original)
 }
+
+func TestAStartStoresTheFilesOfAPackThatIsWhole(t *testing.T) {
+	c := cluster.New(t, 0)
+	nodes, original := c.Serve(2), newRelease(c)
+	id := at(nodes[0]).Run(0, "kettle", "add", original).Stdout
+	pull(nodes[1], id, original)
+	nodes[1].Stop()
+	packs := stored(nodes[1], "pack-*.packed")
+	for i, name := range packs { // A stop may come before the seal, or between that and the second name.
+		stem := strings.TrimSuffix(name, ".packed")
+		if c.Must(os.Remove(name)); i%2 == 0 {
+			c.Must(errors.Join(os.Chmod(stem+".sealed", 0o600), os.Rename(stem+".sealed", stem+".part")))
+		}
+	}
+	nodes[1].Boot()
+	if found := stored(nodes[1], "pack-*.packed"); len(found) != len(packs) {
+		t.Errorf("the start has unpacked %d of %d packs", len(found), len(packs))
+	}
+}

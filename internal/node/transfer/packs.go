@@ -72,24 +72,31 @@ func (l *leases) salvage(sl *slot, table pack.Table, contents [][]byte) error {
 func (s *openFiles) rescueStashed() {
 	ctx := s.loop.Context()
 	for _, key := range s.store.Keys() {
-		if key.Kind != source.Pack || s.store.IsSealed(key) || slices.Contains(s.private.Owners(key), access.Unsettled) {
+		if key.Kind != source.Pack || slices.Contains(s.private.Owners(key), access.Unsettled) {
 			continue
 		}
-		table, contents, resumable := s.store.Stashed(ctx, key)
-		if len(table) == 0 {
-			continue
-		}
-		err := s.private.MarkPrivate([]source.Key{table.Key()}, s.private.Owners(key)...)
-		if err == nil {
-			_, err = s.store.PutPack(ctx, table, contents)
-		}
-		if err == nil && !resumable && table.Key() != key {
-			err = s.store.Remove(key)
-		}
-		if err != nil {
-			s.log.Warn("cannot keep some small files, which will be fetched again", "files", len(table), "error", err)
+		if err := s.rescue(ctx, key); err != nil {
+			s.log.Warn("cannot keep some small files, which will be fetched again", "pack", key, "error", err)
 		}
 	}
+}
+
+// rescue stores the files that have come of a pack which was never unpacked.
+func (s *openFiles) rescue(ctx context.Context, key source.Key) error {
+	table, contents, resumable := s.store.Stashed(ctx, key)
+	if len(table) == 0 && (resumable || s.store.IsSealed(key)) {
+		return s.store.FinishPack(ctx, key)
+	} else if len(table) == 0 {
+		return nil
+	}
+	err := s.private.MarkPrivate([]source.Key{table.Key()}, s.private.Owners(key)...)
+	if err == nil {
+		_, err = s.store.PutPack(ctx, table, contents)
+	}
+	if err == nil && !resumable && table.Key() != key {
+		err = s.store.Remove(key)
+	}
+	return err
 }
 
 // PrivateElsewhere is [access.Ledger.PrivateElsewhere].
