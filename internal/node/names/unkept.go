@@ -54,7 +54,11 @@ func (s *Service) AwaitKeepers(ctx context.Context, outcome *Outcome, waiting fu
 		// The keepers of later tags may only have yet to report.
 		keys := slices.DeleteFunc(reply.Unkept, func(key uint64) bool { _, found := slices.BinarySearch(awaited, key); return !first && !found })
 		awaited = nil
-		for _, key := range keys {
+		for i, key := range keys {
+			if !first && awaited != nil { // Each costs a search of the fleet, and one is reason enough to wait.
+				awaited = append(awaited, keys[i:]...)
+				break
+			}
 			switch settled, err := s.settleUnkept(ctx, key, outcome, waiting); {
 			case err != nil:
 				return err
