@@ -26,6 +26,60 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A pack that failed one read was never tried again](an-unread-pack-was-never-tried-again.md)
 - [Evicting packed files freed nothing on a full disk](evicting-packed-files-freed-nothing.md)
 - [Repacking copied a wrong read](repacking-copied-a-wrong-read.md)
+- [A deposed coordinator rewrote an order's versions](a-deposed-coordinator-rewrote-an-orders-versions.md)
+- [A host pattern selected the opposite machines](a-host-pattern-selected-the-opposite.md)
+- [A public piece was coded against a private base](a-public-piece-was-coded-against-a-private-base.md)
+- [A test that read files whole missed its deadline](a-test-that-read-files-whole.md)
+- [A pod got another tag after a reboot](a-volume-changed-its-tag-at-a-reboot.md)
+- [An offline job read an older `main`, and an online one moved `main` back](an-offline-job-read-an-old-main.md)
+- [A failed pull left an earlier marker beside two revisions](an-old-marker-stayed-beside-a-mix.md)
+- [An order followed another machine's hub](an-order-followed-another-hub.md)
+- [A growing file passed for a new version](a-growing-file-passed-for-a-new-version.md)
+- [A HEAD counted as access to a URL](a-head-counted-as-access-to-a-url.md)
+- [A plain notice was delivered as weights](a-notice-was-delivered-as-weights.md)
+- [A whole download came from the lagging mirror](a-whole-download-came-from-the-lagging-mirror.md)
+- [An expired pull gave up during any wait](an-expired-pull-gave-up-during-any-wait.md)
+- [An open picture opened a gate](an-open-picture-opened-a-gate.md)
+- ["Private" did not spread](private-did-not-spread.md)
+- [The hub's wait was passed on only once](the-hubs-wait-was-passed-on-only-once.md)
+- [A copy that outlived its call](a-copy-that-outlived-its-call.md)
+- [A disk error killed the worker](a-disk-error-killed-the-worker.md)
+- [A job that forgot its target](a-job-that-forgot-its-target.md)
+- [A state dict that was not filled](a-state-dict-that-was-not-filled.md)
+- [A stream that changed its commit](a-stream-that-changed-its-commit.md)
+- [A streamed folder that misled vLLM](a-streamed-folder-that-misled-vllm.md)
+- [An update that kept old matrices](an-update-that-kept-old-matrices.md)
+- [Half a model, or its old form](half-a-model-or-its-old-form.md)
+- [Plugins that chose other files](plugins-that-chose-other-files.md)
+- [A drain passed the last copy of a release under other paths](a-drain-passed-the-last-copy-under-other-paths.md)
+- [A keeper that had lost its record and its receipt dropped a release](a-keeper-lost-its-record-and-its-receipt.md)
+- [A publish did not wait for an absent rack](a-large-site-published-into-one-rack.md)
+- [A rollout that wiped its machines lost the quorum](a-wiped-voter-was-ready-too-soon.md)
+- [Backups of most voters bound a tag again](backups-of-most-voters-rebound-a-tag.md)
+- [Each share added a pair of machines that would lose the release](each-share-added-a-fatal-pair.md)
+- [Spot machines stood in for lasting ones](spot-machines-stood-in-for-lasting-ones.md)
+- [A clock ended a hold whose record was lost](a-clock-ended-a-hold-without-a-record.md)
+- [A pull failed just after a delivery was given away](a-delivery-that-was-just-given-away.md)
+- [A job read a held file that was known to be bad](a-job-read-a-file-that-was-known-to-be-bad.md)
+- [A daemon that was starting ignored SIGTERM](a-starting-daemon-ignored-sigterm.md)
+- [An old addition whose mark was copied last became cache](an-old-addition-whose-mark-was-copied-last.md)
+- [Each `add` read every listing](each-add-read-every-listing.md)
+- [The identifier of a part was denied](the-identifier-of-a-part-was-denied.md)
+- [The tables of packs took the room of the last files](the-tables-of-packs-took-the-last-files-room.md)
+- [The tables of packs were never read again](the-tables-of-packs-were-never-read-again.md)
+- [Each request to the webseed sorted the whole store](the-webseed-sorted-the-whole-store.md)
+- [A failed step ended in exit 0](a-failed-step-ended-in-exit-0.md)
+- [A publish outlived its trainer](a-publish-outlived-its-trainer.md)
+- [A watcher waited for its own folders, and looked well](a-watcher-waited-for-its-own-folders.md)
+- [An alias raced a retirement](an-alias-raced-a-retirement.md)
+- [An ordered alias in conflict became cache](an-ordered-alias-in-conflict-became-cache.md)
+- [An unfinished step retired the last whole one](an-unfinished-step-retired-the-last-whole-one.md)
+- [`--keep` retired an ordered tag](keep-retired-an-ordered-tag.md)
+- [Leaving a stream early never returned](leaving-a-stream-early-never-returned.md)
+- [One failed step hung every rank](one-failed-step-hung-every-rank.md)
+- [Parts waited behind a long list](parts-waited-behind-a-long-list.md)
+- [Ranks whose tensors made no model retired a good step](ranks-that-made-no-model.md)
+- [`watch` denied an alias while a site was silent](watch-denied-an-alias.md)
 
 ## Found after 0.2.0
 

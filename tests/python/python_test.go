@@ -21,13 +21,18 @@ type site struct {
 	python, source, installed string
 }
 
-func newSite(t *testing.T, size int) site {
-	s := site{python: os.Getenv("HUB_PYTHON")}
-	if s.python == "" {
+func hubPython(t *testing.T) string {
+	python := os.Getenv("HUB_PYTHON")
+	if python == "" {
 		t.Skip("set HUB_PYTHON; see doc.go")
 	}
+	return python
+}
+
+func newSite(t *testing.T, size int, repos ...hub.Repo) site {
+	s := site{python: hubPython(t)}
 	model := hub.Repo{Name: "org/model", Files: []hub.File{{Path: "model.safetensors", Size: 2 << 20}}}
-	s.Cluster, s.source, s.installed = cluster.New(t, 0, model), t.TempDir(), t.TempDir()
+	s.Cluster, s.source, s.installed = cluster.New(t, 0, append(repos, model)...), t.TempDir(), t.TempDir()
 	for range size {
 		s.Me().Serve("--namespace", "team")
 	}
@@ -37,11 +42,27 @@ func newSite(t *testing.T, size int) site {
 	return s
 }
 
+// script returns the whole path of one of this folder's programs.
+func (s site) script(name string) string {
+	path, err := filepath.Abs(name)
+	s.Must(err)
+	return path
+}
+
 // on returns a user of one machine.
 func (s site) on(machine int) cluster.User {
 	n := s.Nodes[machine]
 	return s.Me().With("KETTLE_DATA="+n.Data, "PATH="+filepath.Dir(n.Command("kettle").Path)+":"+os.Getenv("PATH"),
 		"PYTHONPATH="+s.installed, "OMP_NUM_THREADS=1", "GLOO_SOCKET_IFNAME=lo", "PET_LOCAL_ADDR=127.0.0.1")
+}
+
+// exampleModel returns a folder with the model that doc.go describes.
+func (s site) exampleModel() string {
+	model := s.TempDir()
+	save := exec.CommandContext(s.Context(), s.python, append([]string{"-B", "model.py", model}, strings.Fields(os.Getenv("EXAMPLE_MODEL"))...)...)
+	save.Env, save.Stderr = append(os.Environ(), "HF_HOME="+s.TempDir()), s.Output()
+	s.Must(save.Run())
+	return model
 }
 
 func TestEachFunctionOfThePackage(t *testing.T) {
@@ -62,10 +83,8 @@ func TestAWatchLoopIsNeverMisled(t *testing.T) {
 }
 
 func TestTwoWorkersLoadWhatTwoRanksHaveTrained(t *testing.T) {
-	s, model := newSite(t, 3), t.TempDir()
-	save := exec.CommandContext(t.Context(), s.python, append([]string{"-B", "model.py", model}, strings.Fields(os.Getenv("EXAMPLE_MODEL"))...)...)
-	save.Env, save.Stderr = append(os.Environ(), "HF_HOME="+t.TempDir()), t.Output()
-	s.Must(save.Run())
+	s := newSite(t, 3)
+	model := s.exampleModel()
 	var outputs []string
 	for machine := 1; machine <= 2; machine++ {
 		output, err := os.Create(filepath.Join(t.TempDir(), "output"))

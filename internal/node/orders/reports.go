@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
 	"github.com/kettle-swarm/kettle/internal/core/registry"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -56,17 +57,6 @@ func (s *Service) states() map[uint64]wire.OrderState {
 	return states
 }
 
-// selected returns the present members that an order is known to select. Only a coordinator knows them.
-func (s *Service) selected(ctx context.Context, o registry.Order) (selected []wire.Addr) {
-	members, _ := s.host.Members(ctx) // Without them there is nobody to choose.
-	for _, m := range members {
-		if !m.Silent && m.Labelled && o.Selects(s.cfg.Site, m.MachineInfo) {
-			selected = append(selected, m.Addr)
-		}
-	}
-	return selected
-}
-
 // holders answers [wire.OrderCall.Holders].
 func (s *Service) holders(ctx context.Context, order uint64) (holders []wire.Addr, _ error) {
 	lasting, err := s.host.Lasting(ctx)
@@ -94,6 +84,9 @@ func (s *Service) tally(ctx context.Context) (tallies []wire.OrderTally, _ error
 	for _, g := range goals {
 		key, digest := g.order.Key(), g.digest()
 		t := wire.OrderTally{Key: key, Site: s.cfg.Site, Versions: len(g.tasks), Trouble: s.scouts.troubleWith(key)}
+		if g.unclear != nil {
+			t.Trouble = jobs.Clip(g.unclear.Error())
+		}
 		for _, m := range members {
 			if m.Labelled && !g.order.Selects(s.cfg.Site, m.MachineInfo) {
 				continue
