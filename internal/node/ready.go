@@ -10,10 +10,15 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
-// probeFile is written and removed again to see whether the disk works.
-const probeFile = "probe"
+const (
+	// probeFile is written and removed again to see whether the disk works.
+	probeFile = "probe"
+	// greetingPatience leaves a caller half of its own for the disk.
+	greetingPatience = time.Second
+)
 
 var errStuckWatcher = errors.New("a `kettle watch` on this machine cannot store the next version, so its program stays on an old one; " +
 	"free some space (`kettle ls` says what takes it), raise --quota, or check the disk")
@@ -36,7 +41,7 @@ func (n *Node) Ready(ctx context.Context) error {
 	if isolated != "" {
 		return errors.New(isolated)
 	}
-	if n.table.Rejoining() {
+	if n.rejoining(ctx) {
 		return errors.New("this node has just started or been wiped, and has yet to catch up with the voters on published names; " +
 			"if that lasts, see `kettle status`")
 	}
@@ -51,6 +56,19 @@ func (n *Node) Ready(ctx context.Context) error {
 	case <-ctx.Done():
 		return errors.New("the disk of the data folder does not answer; check that it is not frozen or overloaded")
 	}
+}
+
+// rejoining is [replica.Service.Rejoining]. A node that has just found its site is about to hear whether that has voters at all.
+func (n *Node) rejoining(ctx context.Context) bool {
+	if !n.table.Rejoining() {
+		return false
+	}
+	select {
+	case <-n.names.Greeted():
+	case <-time.After(greetingPatience):
+	case <-ctx.Done():
+	}
+	return n.table.Rejoining()
 }
 
 // responderHost implements fleet.Host.
