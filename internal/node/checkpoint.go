@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 )
 
 var (
-	errSiteless  = errors.New("the node has never had a site")
+	errSiteless  = errors.New("the node has never had a site, and names no other machine")
 	errForgotten = errcode.New(errcode.Unavailable, "the files are kept on this machine, but it cannot reach most of its site, "+
 		"which would deny their identifier; add them again once `kettle status` shows that it can")
 )
@@ -37,7 +38,8 @@ func (n *Node) awaitCheckpoint(ctx context.Context) {
 }
 
 // announceAddition waits until a majority of the site knows what this node keeps. Until then its site would deny the
-// addition's identifier if the node fell silent. It fails once the node counts as dead, unless it has never had a site.
+// addition's identifier if the node fell silent. It fails once the node counts as dead, or has not found its site in enrolmentWait.
+// A node that names no other needs no site.
 func (n *Node) announceAddition(ctx context.Context) error {
 	n.tellKept()
 	ctx, end := context.WithCancelCause(ctx)
@@ -65,14 +67,15 @@ func (n *Node) announceAddition(ctx context.Context) error {
 
 // awaitCutOff returns once no checkpoint can be expected, with the reason, or when ctx ends.
 func (n *Node) awaitCutOff(ctx context.Context) error {
-	for {
+	alone := !slices.ContainsFunc(slices.Concat(n.cfg.Join, n.cfg.Contacts), func(seed wire.Addr) bool { return seed != n.cfg.Listen })
+	for began := time.Now(); ; {
 		var siteless, forgotten bool
 		switch err := n.loop.CallWithin(ctx, func() { siteless, forgotten = n.core.Siteless(), n.core.Forgotten() }); {
 		case err != nil:
 			return err
-		case siteless:
+		case siteless && alone:
 			return errSiteless
-		case forgotten:
+		case siteless && time.Since(began) > enrolmentWait, !siteless && forgotten:
 			return errForgotten
 		}
 		if err := loop.Sleep(ctx, lookPause); err != nil {

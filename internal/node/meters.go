@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync/atomic"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/meter"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -19,6 +20,8 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 	end := n.meter.Begin(meter.Lookup)
 	if listing, remembered, err = n.resolver.Resolve(ctx, target, token, waiting); err == nil && remembered {
 		end(meter.Remembered)
+	} else if !target.ID.IsZero() && errcode.Is(err, errcode.FileNotFound) {
+		err = n.names.DoubtDenial(ctx, err)
 	}
 	end(meter.ResultOf(err))
 	return listing, remembered, err

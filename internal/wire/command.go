@@ -136,6 +136,14 @@ func (h Hosts) Match(addr Addr, name string) bool {
 	})
 }
 
+// Canonical returns patterns that are equal for all spellings of these.
+func (h Hosts) Canonical() (plain Hosts) {
+	for _, pattern := range h {
+		plain = append(plain, strings.ToLower(pattern))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(plain)))
+}
+
 // Selects reports whether the order is for a machine of a site that it covers.
 func (o Order) Selects(m MachineInfo) bool {
 	return (len(o.Hosts) == 0 || o.Hosts.Match(m.Addr, m.Name)) && o.Selector.Match(m.Labels)

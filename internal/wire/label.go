@@ -66,6 +66,17 @@ func (s Selector) Match(labels Labels) bool {
 	return true
 }
 
+// Canonical returns terms that are equal for all spellings of these.
+func (s Selector) Canonical() (plain Selector) {
+	for _, text := range s {
+		if key, values, compares := strings.Cut(text, "="); compares {
+			text = key + "=" + strings.Join(slices.Compact(slices.Sorted(strings.SplitSeq(values, "|"))), "|")
+		}
+		plain = append(plain, text)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(plain)))
+}
+
 type labelTerm struct {
 	key     string
 	values  []string // nil stands for any

@@ -151,10 +151,12 @@ type SyncReply struct {
 	Heir bool `cbor:"9,keyasint,omitzero"`
 	// Founded is set if the sender knows that its site has been founded.
 	Founded bool `cbor:"10,keyasint,omitzero"`
+	// Asked are the sites that the coordinator has asked, and its own. It knows of no others.
+	Asked []string `cbor:"11,keyasint,omitempty"`
 }
 
 func (r *SyncReply) valid() bool {
-	return r.State.valid() && validSites(r.Unanswered) && validSites(r.Unfounded) && all(r.Keepers, Keeper.valid)
+	return r.State.valid() && validSites(r.Unanswered) && validSites(r.Unfounded) && validSites(r.Asked) && all(r.Keepers, Keeper.valid)
 }
 
 // NameState describes a node's table, and may carry a part of it.

@@ -157,3 +157,15 @@ func TestASiteThatHasLostAThirdDeniesNoIdentifierUntilGiveUp(t *testing.T) {
 	s.nodes[1].run(0, "give-up")
 	s.nodes[1].run(3, "pull", unknown)
 }
+
+func TestAnAdditionOnANewMachineWaitsForItsSite(t *testing.T) {
+	s := newSite(t, 0, nil)
+	seed, newcomer := s.addNode(), s.addNode()
+	newcomer.start()
+	added := filepath.Join(t.TempDir(), "added")
+	s.check(os.WriteFile(added, []byte("added"), 0o644))
+	newcomer.run(5, "add", added, "--timeout", "2s")
+	seed.start()
+	s.awaitReady(s.nodes...)
+	newcomer.run(0, "add", added)
+}

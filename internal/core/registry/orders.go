@@ -24,6 +24,8 @@ type Order struct {
 	// An organisation's repositories are left alone if they are in Skipped, or have not changed since Dormant.
 	Skipped NameSet   `json:"skipped,omitempty"`
 	Dormant time.Time `json:"dormant,omitzero"`
+	// So are private ones from before Earliest, which the token that filled Skipped may not have seen.
+	Earliest time.Time `json:"earliest,omitzero"`
 }
 
 // Key names an order by its target and its choice of machines. Orders that differ in those stand side by side.

@@ -113,6 +113,9 @@ func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func
 		case <-ticker.C:
 			c.loop.Post(renew)
 		case t := <-statuses:
+			if t.Site == c.home { // A site that only this node names is waited for, as one that does not answer.
+				t.Others = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Others, c.remotes))))
+			}
 			heard(c.home, discountIfOld(t, time.Since(began)-t.Asked))
 		}
 	}

@@ -3,6 +3,7 @@ package jobs_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -161,5 +162,17 @@ func TestASurveyShowsEverySiteAndOnlyFreshSummaries(t *testing.T) {
 		want(newer)
 		time.Sleep(4 * time.Second)
 		want(nil)
+	})
+}
+
+func TestASiteThatTheCoordinatorDoesNotNameIsWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := startConsole(t)
+		heard := make(chan wire.JobStatus, 1)
+		defer d.consoleOrder(t, 1, heard)()
+		d.hear(&wire.JobStatus{Order: 1, Site: "oslo", Others: []string{"rome"}})
+		if got := (<-heard).Others; !slices.Equal(got, []string{"lima", "rome"}) {
+			t.Errorf("the other sites are %v", got)
+		}
 	})
 }

@@ -177,6 +177,8 @@ func (s *Service) startingWith(prefix string) (found []wire.Binding) {
 // doubt is why a table that has just been refreshed may still lack something.
 type doubt struct {
 	unanswered []string // sites
+	// unasked are those of them that the coordinator does not know of.
+	unasked []string
 	// trouble says why this site is among them, if that is known.
 	trouble string
 	// slow is set if it is among them although it waits for no machine and no operator.

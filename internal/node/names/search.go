@@ -24,11 +24,13 @@ import (
 func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte, waiting func(reason string),
 ) (manifest.Hash, error) {
 	query := wire.NameSearch{Prefix: prefix, Credential: credential}
+	var unasked []string
 	if s.cfg.Self.IsValid() {
-		query.Reach = wire.ReachFleet
-		if _, err := s.catchUp(ctx, waiting); err != nil {
+		d, err := s.catchUp(ctx, waiting)
+		if err != nil {
 			return manifest.Hash{}, err
 		}
+		query.Reach, unasked = wire.ReachFleet, d.unasked
 	}
 	found := s.search(ctx, query)
 	if len(found.IDs) == 0 { // It may have shared a search that began before the content was added.
@@ -38,8 +40,8 @@ func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte
 	case ctx.Err() != nil:
 		return manifest.Hash{}, ctx.Err()
 	case len(found.IDs) == 0:
-		d := doubt{unanswered: found.Unanswered}
-		if len(found.Unanswered) == 0 && found.Unfounded != "" {
+		d := doubt{unanswered: union(found.Unanswered, unasked)}
+		if len(d.unanswered) == 0 && found.Unfounded != "" {
 			d.caveat = wire.UnfoundedAdvice("site " + found.Unfounded)
 		}
 		return manifest.Hash{}, d.notFound(errcode.New(errcode.FileNotFound,

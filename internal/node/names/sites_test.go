@@ -65,6 +65,29 @@ func TestASiteWhoseSeedsDoNotResolveDoesNotAnswer(t *testing.T) {
 	})
 }
 
+func TestASiteThatTheCoordinatorDoesNotNameDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		asker := site[2]
+		asker.config.Remotes = func() map[string][]wire.Addr { return map[string][]wire.Addr{"east": nil} }
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+		denial := errcode.New(errcode.FileNotFound, "no node knows it")
+		for m, want := range map[*machine]errcode.Kind{site[1]: errcode.FileNotFound, asker: errcode.Unavailable} {
+			_, short := m.Expand(t.Context(), "0123456789ab", [16]byte{}, func(string) {})
+			if whole := m.DoubtDenial(t.Context(), denial); !errcode.Is(short, want) || !errcode.Is(whole, want) {
+				t.Errorf("a short identifier gets %v, and a whole one %v", short, whole)
+			}
+		}
+		_, doubt, _ := asker.lookUp(t.Context(), source.Target{Repo: target.Repo, Revision: "latest"})
+		if !slices.Equal(doubt.unanswered, []string{"east"}) {
+			t.Errorf("the silent sites are %v", doubt.unanswered)
+		}
+	})
+}
+
 // The silent site may have published it again.
 func TestAnUnpublishedTagIsNotDeniedWhileASiteDoesNotAnswer(t *testing.T) {
 	t.Parallel()

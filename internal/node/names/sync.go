@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,11 +26,33 @@ func (s *Service) refresh(ctx context.Context) (d doubt, _ error) {
 	heard, err := s.consult(ctx, wire.NameSync{Sites: true})
 	if err != nil {
 		heard.Unanswered = slices.Collect(maps.Keys(s.cfg.Remotes()))
+	} else if d.unasked = s.unasked(heard); len(d.unasked) > 0 {
+		heard.Unanswered = append(heard.Unanswered, d.unasked...)
+		d.trouble = cmp.Or(d.trouble, "this site's coordinator has no --remote for site "+d.unasked[0])
 	}
 	if d.unanswered = slices.Sorted(slices.Values(append(d.unanswered, heard.Unanswered...))); len(d.unanswered) == 0 {
 		d.unfounded = heard.Unfounded
 	}
 	return d, err
+}
+
+// unasked returns the sites that this node names, and its coordinator does not, as while a new site is rolled into the settings.
+func (s *Service) unasked(heard wire.SyncReply) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.cfg.Remotes())), func(site string) bool {
+		return len(heard.Asked) == 0 || slices.Contains(heard.Asked, site)
+	})
+}
+
+// DoubtDenial takes the coordinator's word that no node knows an identifier. It makes that a temporary failure if the coordinator
+// has not asked all the sites that this node names.
+func (s *Service) DoubtDenial(ctx context.Context, denial error) error {
+	if len(s.cfg.Remotes()) == 0 {
+		return denial
+	}
+	if d, err := s.refresh(ctx); err != nil || len(d.unasked) > 0 {
+		return d.notFound(denial)
+	}
+	return denial
 }
 
 // catchUp is refresh for a command. It waits for as long as the node has no coordinator.
@@ -82,6 +105,7 @@ func (s *Service) consult(ctx context.Context, ask wire.NameSync) (wire.SyncRepl
 		func(c *coordinator) (reply wire.SyncReply, _ error) {
 			if ask.Sites {
 				reply.Unanswered, reply.Unfounded = c.pollSites(ctx)
+				reply.Asked = append(c.siteNames(), s.cfg.Site)
 			}
 			if ask.Keepers {
 				reply.Keepers, reply.Full = c.keepersForOtherSites(), s.replica.Status().Full

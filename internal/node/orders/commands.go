@@ -18,6 +18,9 @@ import (
 // hidden stands for a name that the reader may not see.
 const hidden = "(private)"
 
+// hubClockSlack is by how much this machine's clock may be ahead of a hub's.
+const hubClockSlack = time.Hour
+
 // Request is `kettle keep` or `kettle unkeep`.
 type Request struct {
 	Order wire.StandingOrder `json:"order"`
@@ -86,12 +89,28 @@ func (r Request) ended(t *registry.Table) (ends []registry.Order, _ error) {
 	return ends, nil
 }
 
-// respell gives all orders for a published name's latest tag one spelling, for comparing them. At a hub, "latest" may be a branch.
+// respell gives one spelling to all orders that mean the same, for comparing them. At a hub, "latest" may be a branch.
 func (r Request) respell(o registry.Order) registry.Order {
 	if target := o.Single(); r.published && target.Repo != "" && source.MeansLatest(target.Revision) {
 		o.Target = target.Repo
 	}
+	o.Hosts, o.Selector = o.Hosts.Canonical(), o.Selector.Canonical()
 	return o
+}
+
+// asStanding returns a new order in the spelling of a standing one that means the same, so that it has that order's key.
+func (r Request) asStanding(t *registry.Table, order registry.Order) registry.Order {
+	if same, known := t.Order(order.Key()); known && !same.Ended {
+		return order
+	}
+	meant := r.respell(order).Key()
+	for _, o := range t.Orders() {
+		if r.respell(o).Key() == meant {
+			order.Target, order.Hosts, order.Selector = o.Target, o.Hosts, o.Selector
+			break
+		}
+	}
+	return order
 }
 
 // prepare asks the origin about a new order's target, so that a mistake shows now. It returns what makes a request's records.
@@ -101,14 +120,14 @@ func (s *Service) prepare(ctx context.Context, r Request, waiting func(reason st
 	org, many := order.Organisation()
 	var present []hf.Repository
 	published, err := s.isPublished(ctx, order, waiting)
-	switch {
+	switch r.published = published; {
 	case r.End:
-		r.published = published
 		return r.ended, err
 	case err != nil, published: // A name may be kept before its first tag.
 	case many:
 		present, err = s.host.Repositories(ctx, org, r.Token)
 		order.Dormant = time.Now().Add(-max(r.Since, source.DormantAfter))
+		order.Earliest = time.Now().Add(-r.Since - hubClockSlack)
 	default:
 		var listing source.Listing
 		listing, _, err = s.host.ResolveOrder(ctx, order.Single(), r.Token, waiting)
@@ -118,7 +137,11 @@ func (s *Service) prepare(ctx context.Context, r Request, waiting func(reason st
 		}
 	}
 	return func(t *registry.Table) ([]registry.Order, error) {
+		order := r.asStanding(t, order)
 		old, known := t.Order(order.Key())
+		if known && !old.Ended && old.Earliest.Before(order.Earliest) {
+			order.Earliest = old.Earliest
+		}
 		for _, repo := range present {
 			_, member := org.Member(repo.Name)
 			taken := known && !old.Ended && !old.Skipped.Has(repo.Name) || r.Since > 0 && time.Since(repo.Created) <= r.Since

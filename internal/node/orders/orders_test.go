@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -124,5 +125,41 @@ func TestAnOrderForAnOrganisationTakesWhatAppears(t *testing.T) {
 		s.keep("org/m*", 2, 0) // A change of terms leaves the choice of repositories as it was.
 		s.do(func() { s.repos[1].Commit = "later" })
 		s.machines[1].wantKept("later", "m-recent", "m-unveiled")
+	})
+}
+
+func TestAnOrderForAnOrganisationLeavesOldRepositoriesThatItsGiverCouldNotSee(t *testing.T) {
+	onSite(t, 2, func(s *testSite) {
+		const day = 24 * time.Hour
+		s.keep("org/p*", 1, 2*day)
+		s.do(func() {
+			for name, age := range map[string]time.Duration{"p-old": 90 * day, "p-recent": day, "p-new": 0} {
+				s.repos = append(s.repos, hf.Repository{Name: "org/" + name, Commit: name, Created: time.Now().Add(-age), Modified: time.Now(), Private: true})
+			}
+		})
+		s.machines[1].wantKept("p-new", "p-recent")
+		s.keep("org/p*", 2, 0)
+		s.do(func() {
+			s.repos[slices.IndexFunc(s.repos, func(r hf.Repository) bool { return r.Name == "org/p-recent" })].Commit = "later"
+		})
+		s.machines[1].wantKept("later", "p-new", "p-recent")
+	})
+}
+
+func TestAnOrderInAnotherSpellingChangesTheTermsOfTheOneThatStands(t *testing.T) {
+	onSite(t, 1, func(s *testSite) {
+		for newest, o := range []wire.StandingOrder{
+			{Target: "team/m@main", Hosts: wire.Hosts{"GPU-1", "b"}, Selector: wire.Selector{"gpu=a|b"}},
+			{Target: "team/m@latest", Hosts: wire.Hosts{"b", "gpu-1"}, Selector: wire.Selector{"gpu=b|a"}},
+		} {
+			o.Newest, o.Interval = newest+1, time.Minute
+			if _, err := s.machines[0].service.Change(t.Context(), Request{Order: o}, func(string) {}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.do(func() {})
+		if report, err := s.machines[0].service.Survey(t.Context(), true); err != nil || len(report.Orders) != 1 || report.Orders[0].Newest != 2 {
+			t.Errorf("the orders are %+v: %v", report.Orders, err)
+		}
 	})
 }

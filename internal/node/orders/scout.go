@@ -315,7 +315,9 @@ func (s *scouts) targets(ctx context.Context, o registry.Order) (targets []sourc
 	repos, err := s.host.Repositories(ctx, org, "")
 	for _, repo := range repos {
 		target, member := org.Member(repo.Name)
-		if !member || !repo.Modified.IsZero() && repo.Modified.Before(o.Dormant) || o.Skipped.Has(repo.Name) {
+		dormant := !repo.Modified.IsZero() && repo.Modified.Before(o.Dormant)
+		unseen := repo.Private && !repo.Created.IsZero() && repo.Created.Before(o.Earliest)
+		if !member || dormant || unseen || o.Skipped.Has(repo.Name) {
 			continue
 		}
 		s.fleet.Read(func(t *registry.Table) {

@@ -17,6 +17,7 @@ type Repository struct {
 	Commit   string    `json:"sha"`
 	Created  time.Time `json:"createdAt"`
 	Modified time.Time `json:"lastModified"`
+	Private  bool      `json:"private"`
 }
 
 // Repositories returns all those of an organisation or a user that the token may see. Kind is as source.SplitRepo
@@ -26,7 +27,7 @@ func (c *Client) Repositories(ctx context.Context, kind, owner, token string) (a
 	if r.URL, err = c.hubURL([]string{"api", kind}); err != nil {
 		return nil, err
 	}
-	r.URL.RawQuery = url.Values{"author": {owner}, "expand": {"sha", "createdAt", "lastModified"}}.Encode()
+	r.URL.RawQuery = url.Values{"author": {owner}, "expand": {"sha", "createdAt", "lastModified", "private"}}.Encode()
 	for range maxPages {
 		var page []Repository
 		header, err := c.getJSON(ctx, r, &page)

@@ -28,7 +28,9 @@ type machineLine struct {
 
 // convertMachines rewrites a roster of version 3 as version 4, in which the lines about keepers and about machines that are away
 // are records of the directory of machines. Its lines get the form of package record, and damaged lines stay damaged.
-func convertMachines(f Folder) error {
+func convertMachines(f Folder) error { return convertMachinesFrom(f, f.Store.ConvertFrom()) }
+
+func convertMachinesFrom(f Folder, format int) error {
 	path := filepath.Join(f.Data, "roster")
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -46,6 +48,7 @@ func convertMachines(f Folder) error {
 	for i, line := range lines {
 		entry, _, _ := strings.Cut(line, "\t")
 		if machine, ok := readMachine(entry); ok && line == rosterLine(entry) {
+			machine.Spot = machine.Spot && format >= 4 // Earlier formats do not say which machines last, so any may.
 			encoded, err := json.Marshal(machine)
 			if err != nil {
 				return err

@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -39,13 +40,33 @@ func TestKeepersAndMachinesThatAreAwayEnterTheDirectory(t *testing.T) {
 			t.Fatal(err)
 		}
 		for range 2 {
-			if err := convertMachines(Folder{Data: data, FS: vfs.OS{}}); err != nil {
+			if err := convertMachinesFrom(Folder{Data: data, FS: vfs.OS{}}, 4); err != nil {
 				t.Fatal(err)
 			}
 			got := state.ReadRoster(data, "oslo")
 			if !slices.Equal(got.Machines, want) || !got.Edition.Unnamed || len(got.Members) != 1 || got.Edition.Number != c.edition {
 				t.Errorf("a roster that is %s is read as %+v", name, got)
 			}
+		}
+	}
+}
+
+// `pin --all` does not wait for a spot machine.
+func TestAMachineThatWasAwayBeforeRostersHadKindsCountsAsLasting(t *testing.T) {
+	for format, lines := range map[int][]string{
+		2: {`kettle roster 2 "oslo"`, "edition 9 4", "away 10.0.0.2:7400"},
+		3: {`kettle roster 3 "oslo"`, "edition 9 4", "away 10.0.0.2:7400 6"},
+	} {
+		f := Folder{Data: t.TempDir(), FS: vfs.OS{}}
+		var text string
+		for _, entry := range lines {
+			text += rosterLine(entry) + "\n"
+		}
+		if err := errors.Join(os.WriteFile(filepath.Join(f.Data, "roster"), []byte(text), 0o600), convertRoster(f), convertMachinesFrom(f, format)); err != nil {
+			t.Fatal(err)
+		}
+		if got := state.ReadRoster(f.Data, "oslo").Machines; len(got) != 1 || got[0].Absence != wire.Away || got[0].Spot {
+			t.Errorf("from format %d the machines are %+v", format, got)
 		}
 	}
 }

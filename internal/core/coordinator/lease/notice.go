@@ -104,7 +104,7 @@ func (p *plan) obstacle(n *need) string {
 	case n.origin == nil && !n.MayBeStored() && n.All().Difference(n.tally.Paid).Any():
 		why = wire.NoSourceLeft
 	case n.origin == nil:
-		why = "no node that answers has them, and there is no origin to ask"
+		why = "no node that answers has them, and " + wire.NoOrigin
 	case p.silentPackFetcher(n.Key) != nil:
 		why = fmt.Sprintf("%s may have fetched them in a pack, and is silent; waiting for it to answer, or to count as dead",
 			p.silentPackFetcher(n.Key).Addr)
