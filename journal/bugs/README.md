@@ -80,6 +80,12 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Parts waited behind a long list](parts-waited-behind-a-long-list.md)
 - [Ranks whose tensors made no model retired a good step](ranks-that-made-no-model.md)
 - [`watch` denied an alias while a site was silent](watch-denied-an-alias.md)
+- [A new machine confirmed an addition that its site then denied](a-new-machine-confirmed-an-addition-alone.md)
+- [A site that the coordinator did not name yet was left out](a-new-site-was-left-out.md)
+- [An order for an organisation took its old private repositories](an-order-took-old-private-repositories.md)
+- [A pull that another had overtaken left the marker beside a mix](an-overtaken-pull-left-a-marker.md)
+- [An upgrade from 0.2.0 excused a machine that was off](an-upgrade-excused-an-absent-machine.md)
+- [Two spellings of one order stood side by side](two-spellings-made-two-orders.md)
 
 ## Found after 0.2.0
 
