@@ -86,6 +86,9 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A pull that another had overtaken left the marker beside a mix](an-overtaken-pull-left-a-marker.md)
 - [An upgrade from 0.2.0 excused a machine that was off](an-upgrade-excused-an-absent-machine.md)
 - [Two spellings of one order stood side by side](two-spellings-made-two-orders.md)
+- [A whole pack that was never sealed came again](a-whole-pack-that-was-never-sealed.md)
+- [Each retired step surveyed the whole store](each-retired-step-surveyed-the-store.md)
+- [One standing order evicted another's files](one-order-evicted-anothers-files.md)
 
 ## Found after 0.2.0
 
