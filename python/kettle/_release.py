@@ -13,7 +13,6 @@ from kettle._copier import BLOCK, Copier, copying
 from kettle._filling import Filling, Select
 from kettle._job import with_jobs_filter
 from kettle._safetensors import INVALID, NOT_FOUND, Tensor, read_header
-from kettle._shards import INDEX as INDEX  # noqa: PLC0414
 from kettle._shards import Filter, Listing
 from kettle._stream import Planner, Stream, Wanted, run
 
