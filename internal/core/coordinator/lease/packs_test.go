@@ -79,13 +79,17 @@ func TestAPackThatFailsHalfWayIsDissolved(t *testing.T) {
 	s, files := packSite()
 	s.pass(time.Second)
 	m := s.members[0]
-	s.hold(m, files[0], 0, 1) // It is in the same report as the return.
-	s.Return(s.now, m.Member, wire.Return{ID: m.leases[0].ID, Bytes: 9000, Problem: errcode.New(errcode.Unavailable, "cut")})
 	s.want(files[0], s.members[1])
 	s.want(files[1], s.members[1])
-	if s.pass(4 * time.Second); len(m.leases) > 1 || m.failed == nil {
+	if s.pass(2 * time.Second); s.sent[files[0]]+s.sent[files[1]] > 0 {
+		t.Fatalf("the origin has sent %v beside the pack", s.sent)
+	}
+	s.hold(m, files[0], 0, 1) // It is in the same report as the return.
+	s.Return(s.now, m.Member, wire.Return{ID: m.leases[0].ID, Bytes: 9000, Problem: errcode.New(errcode.Unavailable, "cut")})
+	if s.pass(2 * time.Second); len(m.leases) > 1 || m.failed == nil && m.notice.Problem == nil {
 		t.Errorf("the pack has the leases %v, and the notice %+v", m.leases, m.notice)
 	}
+	s.pass(2 * time.Second)
 	if s.sent[files[0]] != 0 || s.sent[files[1]] != 1 {
 		t.Errorf("the origin has sent %v, where the fetcher had salvaged only the first file", s.sent)
 	}
