@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +20,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
-	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -325,21 +323,11 @@ func (n namesHost) Traded(files []source.Key) (traded []source.Key) {
 
 // Discard implements names.Host.
 func (n namesHost) Discard(ctx context.Context, ended []wire.Binding) {
-	request := inventory.Request{Action: inventory.Remove}
-	for _, b := range ended {
-		request.Names = append(request.Names, b.Name+"@"+b.Commit())
-		for _, title := range n.names.Titles(b.Sum) { // Names that have all ended must not spare each other's files.
-			if len(title.Revisions) == 0 && !strings.EqualFold(title.Name, b.Name) {
-				request.Names = append(request.Names, title.Name+"@"+title.Version)
-			}
-		}
+	sums := make([]manifest.Hash, len(ended))
+	for i, b := range ended {
+		sums[i] = b.Sum
 	}
-	switch _, err := n.collector.Manage(ctx, request, inventory.Caller{Operator: true}); {
-	case err == nil:
-	case len(ended) > 1 && ctx.Err() == nil: // One that is pinned, say, has them all refused.
-		n.Discard(ctx, ended[:len(ended)/2])
-		n.Discard(ctx, ended[len(ended)/2:])
-	default:
+	if err := n.collector.Discard(ctx, sums); err != nil {
 		n.cfg.Log.Debug("leaving an unpublished release to eviction", "name", ended[0], "reason", err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	ledger "github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 )
 
 // Whoever adds a file has its bytes, and could pass them on in many ways. This file only keeps that from happening by
@@ -142,7 +144,7 @@ func (g *gate) secrets(files []source.Entry) map[source.Key][]source.Listing {
 		}
 	}
 	var public []source.Key
-	for item := range g.catalog.All() {
+	for item := range g.privateThenPublic(func() bool { return len(secrets) > 0 }) {
 		from := item.Listing
 		from.Files, from.Info = nil, nil
 		// A pull by identifier brings no other credential than the hub's.
@@ -168,6 +170,20 @@ func (g *gate) secrets(files []source.Entry) map[source.Key][]source.Listing {
 		delete(secrets, key)
 	}
 	return secrets
+}
+
+// privateThenPublic yields the private listings, and then the public ones if those are still needed.
+func (g *gate) privateThenPublic(needed func() bool) iter.Seq[catalog.Item] {
+	return func(yield func(catalog.Item) bool) {
+		for item := range g.catalog.AllOf(true) {
+			if !yield(item) {
+				return
+			}
+		}
+		if needed() {
+			g.catalog.AllOf(false)(yield)
+		}
+	}
 }
 
 // waysToRead returns the Requires and the Realm of each of the addition's listings. There are none if some file has no source.

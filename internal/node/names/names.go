@@ -125,7 +125,7 @@ type Host interface {
 	KeptChanged()
 	// Traded returns those of some files that neighbours are downloading.
 	Traded(files []source.Key) []source.Key
-	// Discard removes the files of some releases, unless something else needs them. Each call looks at the whole store.
+	// Discard removes the files of some releases, unless something else needs them.
 	Discard(ctx context.Context, ended []wire.Binding)
 	// Complete returns the identifiers that start with a prefix, of what the holder of a credential may pull.
 	Complete(prefix string, credential [16]byte) []manifest.Hash
