@@ -89,6 +89,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A whole pack that was never sealed came again](a-whole-pack-that-was-never-sealed.md)
 - [Each retired step surveyed the whole store](each-retired-step-surveyed-the-store.md)
 - [One standing order evicted another's files](one-order-evicted-anothers-files.md)
+- [Reinstalled machines never ended a secession](reinstalls-never-ended-a-secession.md)
 
 ## Found after 0.2.0
 

@@ -65,3 +65,21 @@ func TestASecessionEndsThoughTheLargerSideRestartsTwice(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+// A new disk at an address does not show that the machine which had that address has stopped.
+func TestASecessionEndsOnceEveryMissingMachineIsBackWithANewDisk(t *testing.T) {
+	t.Parallel()
+	net, lost := fleet{size: 9, seeds: []int{8}}.settled(), upTo(0, 6)
+	net.kill(lost...)
+	net.pass(giveUpAfter + settle)
+	for _, i := range lost {
+		net.nodes[i].disk = folder{}
+	}
+	net.start(lost...)
+	net.pass(2 * settle)
+	var bug error
+	if net.wantSite(t, "after the reinstalls", upTo(0, 9)...); net.nodes[8].Seceded() {
+		bug = errors.New("the whole site still waits for machines")
+	}
+	knownissue.Expect(t, bug)
+}
