@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -176,6 +178,7 @@ func runPublish(cmd *cobra.Command, opts releaseOptions, name string, open func(
 		return err
 	}
 	defer offered.close()
+	offered.shards.Attempt, _ = strconv.Atoi(os.Getenv(attemptVariable)) // It is 0 for a command that is no rank.
 	var report releaseReport
 	retired, err := callDaemon(cmd, opts.timeout, func(ctx context.Context, node local.Client, waiting func(string),
 	) (retired local.Publication, err error) {

@@ -35,8 +35,7 @@ func newPublishMemoryCommand() *cobra.Command {
 	opts.addFlags(cmd)
 	cmd.Flags().StringVar(&failed, "failed", "", "publish nothing, and tell the other parts that this one has failed for `REASON`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		attempt, _ := strconv.Atoi(os.Getenv(attemptVariable)) // The first is 0.
-		step := memoryStep{files: args[1:], layout: os.Getenv(layoutVariable), attempt: attempt, failed: failed}
+		step := memoryStep{files: args[1:], layout: os.Getenv(layoutVariable), failed: failed}
 		return runPublish(cmd, opts, args[0], step.open)
 	}
 	return cmd
@@ -47,13 +46,12 @@ type memoryStep struct {
 	// files has an inherited descriptor and a path for each, as FD=PATH.
 	files          []string
 	layout, failed string
-	attempt        int
 }
 
 func (m memoryStep) open(ctx context.Context, part source.Part) (o offer, err error) {
 	o = offer{folder: true, confirm: func(context.Context, *releaseReport) error { return nil }, close: func() {}}
 	if m.failed != "" {
-		o.shards = source.FailedPart(m.failed, m.attempt)
+		o.shards = source.FailedPart(m.failed)
 		return o, nil
 	}
 	for _, argument := range m.files {
@@ -71,7 +69,7 @@ func (m memoryStep) open(ctx context.Context, part source.Part) (o offer, err er
 	if o.shards, err = checkCheckpoint(ctx, o.files, true, source.Filter{}, part); err != nil || part.Count == 0 {
 		return o, err
 	}
-	o.shards.Layout, o.shards.Attempt = m.layout, m.attempt
+	o.shards.Layout = m.layout
 	o.shards.Tensors, err = ownTensors(o.files)
 	return o, err
 }

@@ -16,11 +16,10 @@ type Shards struct {
 	// Holes has the paths of the command's weights that have holes. Only its own daemon is told.
 	Holes []string `json:"holes,omitempty" cbor:"-"`
 
-	// The rest is for a rank that publishes tensors from memory. Layout is then set, and must be the same for all ranks.
-	Layout string `json:"layout,omitempty" cbor:"3,keyasint,omitempty"`
-	// Tensors has the names that no other rank may have.
+	// Layout is set for tensors from memory, and must be the same for all such parts. Tensors has the names that no other part may have.
+	Layout  string   `json:"layout,omitempty" cbor:"3,keyasint,omitempty"`
 	Tensors []string `json:"tensors,omitempty" cbor:"4,keyasint,omitempty"`
-	// Attempt counts the rank's earlier failures to publish this tag.
+	// Attempt is set for a rank, which is a part that a Python program publishes. It counts that rank's tries at this tag from 1.
 	Attempt int `json:"attempt,omitzero" cbor:"5,keyasint,omitzero"`
 	// Failed is set by FailedPart.
 	Failed string `json:"failed,omitempty" cbor:"6,keyasint,omitempty"`
@@ -28,8 +27,8 @@ type Shards struct {
 
 // FailedPart stands for a rank that has failed, and only tells the others why. It names a shard that no release can have, so a daemon
 // that takes it for an empty part publishes nothing either.
-func FailedPart(reason string, attempt int) Shards {
-	return Shards{Named: []string{"/of a rank that has failed"}, Failed: reason, Attempt: attempt}
+func FailedPart(reason string) Shards {
+	return Shards{Named: []string{"/of a rank that has failed"}, Failed: reason}
 }
 
 // Mentions counts the names that it holds.

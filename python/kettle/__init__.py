@@ -74,7 +74,7 @@ def publish(
     `keep` then unpublishes all but so many of the latest tags.
     """
     options = flags(include, exclude) + publish_options(part, keep, timeout)
-    return publish_files(fspath(path), name, options)
+    return publish_files(fspath(path), name, part, options)
 
 
 @contextmanager

@@ -22,11 +22,13 @@ MAX_REASON = 300
 class Notice:
     """One failure, which is told until every rank has had it, or it is withdrawn."""
 
-    def __init__(self, name: str, part: str, attempt: int, reason: str) -> None:
+    def __init__(
+        self, name: str, part: str, attempt: dict[str, str], reason: str
+    ) -> None:
         self.withdrawn = False
         reason = ascii(reason[:MAX_REASON])[1:-1]
         self._arguments = "publish-memory", part, f"--failed={reason}", "--", name
-        self._variables = {"KETTLE_STEP_ATTEMPT": str(attempt)}
+        self._variables = attempt
 
     def post(self) -> None:
         with suppress(RuntimeError):  # Python may refuse threads by now.
@@ -59,14 +61,17 @@ class Notices:
         self._standing: dict[str, Notice] = {}
         self._failures: dict[str, int] = {}
 
-    def begin(self, name: str) -> int:
-        """Withdraw the notice of a step that is tried again, and number the attempt."""
+    def begin(self, name: str) -> dict[str, str]:
+        """Withdraw the notice of a step that is tried again.
+
+        Return the variable that gives the command the number of the attempt.
+        """
         self._withdraw(name)
-        return self._failures.get(name, 0)
+        return {"KETTLE_STEP_ATTEMPT": str(self._failures.get(name, 0) + 1)}
 
     def post(self, name: str, reason: str) -> None:
         attempt = self.begin(name)
-        self._failures[name] = attempt + 1
+        self._failures[name] = self._failures.get(name, 0) + 1
         notice = self._standing[name] = Notice(name, self._part, attempt, reason)
         for old in [*self._standing][:-MAX_NOTICES]:
             self._withdraw(old)

@@ -36,10 +36,18 @@ def publish_options(part: Part, keep: int | None, timeout: float | None) -> list
     return options
 
 
-def publish_files(path: str, name: str, options: Sequence[str]) -> str:
+def publish_files(path: str, name: str, part: Part, options: Sequence[str]) -> str:
     """Publish a file or a folder, and return its identifier."""
     _guard.arm()
-    return output("publish", *options, "--", path, name, tied=True)
+    notices = _ledger.series(name, part).notices
+    variables = notices.begin(name) if notices else {}
+    try:
+        arguments = "publish", *options, "--", path, name
+        return output(*arguments, tied=True, variables=variables)
+    except BaseException as error:
+        if notices:
+            notices.post(name, f"{type(error).__name__}: {error}")
+        raise
 
 
 def publish_tensors(
@@ -199,7 +207,7 @@ class _Upload:
         self._paths = [file.path for file in (*shards, *others)]
         self._others = others
 
-    def run(self, attempt: int) -> str:
+    def run(self, attempt: Mapping[str, str]) -> str:
         with ExitStack() as stack:
             fds = list(self.snapshot.descriptors)
             for file in self._others:
@@ -208,10 +216,7 @@ class _Upload:
                 memory.write(file.head)
                 memory.flush()
             files = [f"{fd}={path}" for fd, path in zip(fds, self._paths, strict=True)]
-            variables = {
-                "KETTLE_STEP_LAYOUT": self._layout,
-                "KETTLE_STEP_ATTEMPT": str(attempt),
-            }
+            variables = {**attempt, "KETTLE_STEP_LAYOUT": self._layout}
             arguments = "publish-memory", *self._arguments, *files
             return output(*arguments, tied=True, pass_fds=fds, variables=variables)
 
@@ -287,7 +292,7 @@ class _Series:
         try:
             if step._overtaken and self.notices:
                 raise InterruptedError(_OVERTAKEN)
-            attempt = self.notices.begin(step.name) if self.notices else 0
+            attempt = self.notices.begin(step.name) if self.notices else {}
             identifier = step._upload.run(attempt)
         except KettleError as error:  # The command has printed it.
             return KettleError(error.code, f"publishing {step.name}: {error.message}")

@@ -1,6 +1,7 @@
 """Publishes at awkward moments, in small programs. KETTLE_DATA is a daemon's folder."""
 
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -177,6 +178,23 @@ def a_failed_step_hangs_no_rank() -> None:
     assert said[0] == ["3:KettleError", "4:KettleError"], said
     assert said[1] == ["2:TypeError", "3:KettleError"], said
     assert kettle.tags("team/loop") == ["3", "4", "5"]
+
+
+@check
+def a_rank_whose_folder_is_refused_ends_the_others() -> None:
+    code = """
+        try:
+            kettle.publish(%r, name + "@1", part=(%d, 2))
+        except kettle.KettleError as error:
+            print(error.code, flush=True), time.sleep(1000)
+    """
+    with (
+        program("folders", code % (__file__, 1)) as sound,
+        program("folders", code % ("/no/such/folder", 2)) as refused,
+    ):
+        for rank, said in (refused, "3\n"), (sound, "2\n"):
+            assert rank.stdout and select.select([rank.stdout], [], [], PATIENCE)[0]
+            assert rank.stdout.readline() == said
 
 
 @check

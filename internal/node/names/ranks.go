@@ -10,7 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// The parts that are published from tensors in memory are ranks of one program, which nobody runs again by hand. So a rank whose part
+// The parts that a Python program publishes are its ranks, which nobody runs again by hand. So a rank whose part
 // has failed says so, until all the others have failed too. Otherwise they would wait for that part for ever.
 
 // retryTime is how long the other ranks give one that has failed to try again.
@@ -47,7 +47,7 @@ func (m *meeting) hearFailure(call wire.PartCall, now time.Time) wire.PartReply 
 	m.failed[call.Part] = failedRank{call.Shards.Attempt, now}
 	if m.parts[call.Part] == nil && call.Waited >= retryTime {
 		for part, p := range m.parts {
-			isRank := p.shards.Layout != "" && part.Count == call.Part.Count
+			isRank := p.shards.Attempt > 0 && part.Count == call.Part.Count
 			if isRank && p.problem == nil && p.shards.Attempt <= call.Shards.Attempt && now.Sub(p.arrived) >= retryTime {
 				p.problem = call.Problem
 			}

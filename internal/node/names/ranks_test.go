@@ -9,7 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// startRank is startPart for one of three ranks that publish from memory.
+// startRank is startPart for one of three ranks.
 func (f *fleet) startRank(m *machine, index int, shards source.Shards, files ...source.Entry) *rank {
 	s := m.Service
 	ctx, stop := context.WithTimeout(s.ctx, 10*time.Minute)
@@ -44,13 +44,19 @@ func TestRanksWhoseTensorsMakeNoModelAllFail(t *testing.T) {
 	})
 }
 
+func firstFailure(reason string) source.Shards {
+	shards := source.FailedPart(reason)
+	shards.Attempt = 1
+	return shards
+}
+
 func TestARankThatHasFailedEndsTheOthersOfItsAttemptHoweverLate(t *testing.T) {
 	t.Parallel()
 	a, b, c := shard("a", 'a'), shard("b", 'b'), shard("c", 'c')
-	first, second := source.Shards{Layout: "own"}, source.Shards{Layout: "own", Attempt: 1}
+	first, second := source.Shards{Attempt: 1}, source.Shards{Attempt: 2}
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		early := f.startRank(site[0], 1, first, a)
-		notice := f.startRank(site[1], 2, source.FailedPart("its disk is full", 0))
+		notice := f.startRank(site[1], 2, firstFailure("its disk is full"))
 		early.wantError(errcode.Invalid, "its disk is full")
 		again := f.startRank(site[0], 1, second, a)
 		time.Sleep(time.Minute)
@@ -68,7 +74,7 @@ func TestRanksThatHaveAllFailedStopSayingSo(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		var ranks []*rank
 		for i, m := range site {
-			ranks = append(ranks, f.startRank(m, i+1, source.FailedPart("no room", 0)))
+			ranks = append(ranks, f.startRank(m, i+1, firstFailure("no room")))
 		}
 		for _, r := range ranks {
 			r.wantError(errcode.Invalid, "no room")
