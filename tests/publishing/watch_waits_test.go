@@ -30,3 +30,15 @@ func TestAWatcherThatWaitsForItsLingeringFoldersIsNotReady(t *testing.T) {
 	f.publish(trainer, "v3", "team/policy@v3")
 	f.Await("the worker is not ready", func() bool { return strings.Contains(f.kettle(0, trainer, "nodes").Stdout, "not ready") })
 }
+
+func TestAWatcherOfAnAliasNamesItsTagThoughItsDaemonRestarts(t *testing.T) {
+	f := start(t, 2, 0)
+	f.publish(f.here[0], "v1", "team/policy@v1")
+	f.kettle(0, f.here[0], "alias", "team/policy@prod", "v1")
+	slow := f.Me().Serve("--spot", "--download-rate", "256KiB")
+	f.Settle()
+	r := f.watch(slow, "team/policy@prod")
+	f.Await("the download has begun", func() bool { return strings.Contains(slow.Status(), "model.safetensors") })
+	slow.Restart("--download-rate", "100MiB")
+	r.step("v1")
+}

@@ -54,6 +54,7 @@ func (p *Pull) hold(remote *local.Pull) error {
 		return nil
 	})
 	p.held = Held{held.Folder, held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files, layers, p.request.Token, p.request.Path}
+	p.held.Listing.Published = p.published // A later attempt asks by the commit, and so learns nothing of a tag or an alias.
 	if p.request.Hold.Mounted {
 		p.held.Source = hold.MountSource(held.Folder)
 	}
