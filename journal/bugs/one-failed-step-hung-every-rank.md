@@ -15,7 +15,7 @@ Two ranks logged a failed step's error and went on. Each call that raised publis
 | Let a failed rank attend as a part that spoils the whole | A rank that tries again meets the spoiler of its last attempt. |
 | **The failed rank repeats a notice, with its attempt's number, until all have failed** | A rank that is killed tells nobody, as before. |
 
-The notice leaves nothing behind at the coordinator that could end a later run's parts.
+The notice leaves nothing behind at the coordinator that could end a later run's parts. The others first got code 2, and the recorded check objected: after a rank's timeout, nothing is wrong with their arguments. They get 5.
 
 **Cost.** With several ranks, the call that raises an earlier error now publishes. The others fail 5 s after the first, and a failed rank's exit can take 10 s longer.
 

@@ -192,7 +192,7 @@ def a_rank_whose_folder_is_refused_ends_the_others() -> None:
         program("folders", code % (__file__, 1)) as sound,
         program("folders", code % ("/no/such/folder", 2)) as refused,
     ):
-        for rank, said in (refused, "3\n"), (sound, "2\n"):
+        for rank, said in (refused, "3\n"), (sound, "5\n"):
             assert rank.stdout and select.select([rank.stdout], [], [], PATIENCE)[0]
             assert rank.stdout.readline() == said
 

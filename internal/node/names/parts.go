@@ -55,7 +55,7 @@ func (s *Service) PublishPart(ctx context.Context, target source.Target, part so
 		changed := p.table.watch(func(*registry.Table) {})
 		outcome, err := p.advance(ctx)
 		if ctx.Err() != nil || err == nil || !errcode.From(err).Passing() {
-			return outcome, err
+			return outcome, asTemporary(err)
 		}
 		p.say(err.Error())
 		select {

@@ -16,9 +16,20 @@ import (
 // retryTime is how long the other ranks give one that has failed to try again.
 const retryTime = partLife / 2
 
+// rankFailed is the kind of problem with which one rank ends the others. It does not pass, so they stop waiting.
+const rankFailed errcode.Kind = "rank-failed"
+
+// asTemporary gives such a problem the kind that a command reports. Nothing need be wrong with that command, and it may be run again.
+func asTemporary(err error) error {
+	if errcode.Is(err, rankFailed) {
+		return errcode.New(errcode.Unavailable, "%v", err)
+	}
+	return err
+}
+
 // announceFailure is PublishPart for a [source.FailedPart]. It returns that failure once no rank is left to tell.
 func (s *Service) announceFailure(ctx context.Context, target source.Target, part source.Part, shards source.Shards) error {
-	problem := errcode.New(errcode.Invalid, "the rank with part %s of %s has failed, so this part does not wait for it: %s", part, target, shards.Failed)
+	problem := errcode.New(rankFailed, "the rank with part %s of %s has failed, so this part does not wait for it: %s", part, target, shards.Failed)
 	// An earlier release's coordinator takes this for the withdrawal of a part that is not there.
 	call := wire.PartCall{Name: target.Repo, Tag: target.Revision, Part: part, Withdrawn: true, Problem: problem, Shards: shards}
 	for began := time.Now(); ; {
@@ -27,7 +38,7 @@ func (s *Service) announceFailure(ctx context.Context, target source.Target, par
 		var bound bool // The other ranks then succeed or fail by the table.
 		s.read(func(t *registry.Table) { bound = len(t.Tagged(target.Repo, target.Revision)) > 0 })
 		if err == nil && reply.Lacking == 0 || bound && call.Waited > 6*partLife {
-			return problem
+			return asTemporary(problem)
 		}
 		if !pause(ctx, retryPatience, nil) {
 			return ctx.Err()

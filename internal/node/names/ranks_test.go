@@ -57,10 +57,10 @@ func TestARankThatHasFailedEndsTheOthersOfItsAttemptHoweverLate(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		early := f.startRank(site[0], 1, first, a)
 		notice := f.startRank(site[1], 2, firstFailure("its disk is full"))
-		early.wantError(errcode.Invalid, "its disk is full")
+		early.wantError(errcode.Unavailable, "its disk is full")
 		again := f.startRank(site[0], 1, second, a)
 		time.Sleep(time.Minute)
-		f.startRank(site[2], 3, first, c).wantError(errcode.Invalid, "part 2/3")
+		f.startRank(site[2], 3, first, c).wantError(errcode.Unavailable, "part 2/3")
 
 		notice.stop()
 		for _, r := range []*rank{again, f.startRank(site[2], 3, second, c), f.startRank(site[1], 2, second, b)} {
@@ -77,7 +77,7 @@ func TestRanksThatHaveAllFailedStopSayingSo(t *testing.T) {
 			ranks = append(ranks, f.startRank(m, i+1, firstFailure("no room")))
 		}
 		for _, r := range ranks {
-			r.wantError(errcode.Invalid, "no room")
+			r.wantError(errcode.Unavailable, "no room")
 		}
 		f.wantTags(site[0], "v1")
 	})
