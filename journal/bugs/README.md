@@ -90,6 +90,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Each retired step surveyed the whole store](each-retired-step-surveyed-the-store.md)
 - [One standing order evicted another's files](one-order-evicted-anothers-files.md)
 - [Reinstalled machines never ended a secession](reinstalls-never-ended-a-secession.md)
+- [A resumed hold forgot its alias](a-resumed-hold-forgot-its-alias.md)
 
 ## Found after 0.2.0
 
