@@ -256,9 +256,10 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.console = jobs.NewConsole(n.loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
 	fromLinks := loop.NewBounded(n.loop.Queue, maxQueued)
 	n.keeper = keep.New(keep.Config{Data: cfg.Data, Store: keptStore{n}, Log: cfg.Log})
+	readers := &ranges.Readers{}
 	n.transfer = transfer.New(transfer.Config{
-		DiskFailed: n.keeper.ScrubSoon,
-		Loop:       n.loop, Inbox: fromLinks, Store: files, Origin: client, Ledger: n.listings.Ledger(),
+		DiskFailed: n.keeper.ScrubSoon, Streamed: readers.Use,
+		Loop: n.loop, Inbox: fromLinks, Store: files, Origin: client, Ledger: n.listings.Ledger(),
 		Site: cfg.Site, WANRate: cfg.WANRate, Log: cfg.Log,
 	})
 	n.drafts = drafts.New(n.loop.Context(), draftsHost{n}, n.calls, pullWindow()/2)
@@ -268,7 +269,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.orders = openOrders(n)
 	n.openCollector(files)
 	n.relistOrdered()
-	n.openReading()
+	n.openReading(readers)
 	messages := n.openInbox(fromLinks)
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,

@@ -9,15 +9,19 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/window"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/transport/descriptors"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
+// maxStreamedFiles bounds the stored files that streams have open. Each stream reads few at a time.
+const maxStreamedFiles = 256
+
 // openReading makes the parts by which callers read files that need not be stored here.
-func (n *Node) openReading() {
+func (n *Node) openReading(readers *ranges.Readers) {
 	host, memory := filesHost{n}, window.New(n.loop.Context(), n.cfg.Memory)
 	n.ranges = ranges.New(n.loop.Context(), ranges.Config{
-		Self: n.cfg.Listen, Store: n.store, Window: memory, Owns: n.listings.Owns,
+		Self: n.cfg.Listen, Store: n.store, Window: memory, Readers: readers, Owns: n.listings.Owns,
 		Dial: func(holder wire.Addr, site string) wire.Link {
 			return n.transport.Dial(holder, cmp.Or(site, n.cfg.Site), wire.ForRanges)
 		},
@@ -30,7 +34,10 @@ func (n *Node) openReading() {
 			n.loop.Post(func() { n.transfer.CountReceived(received) })
 		},
 	})
-	n.files = &files.Service{Host: host, Store: n.store, Listings: n.listings, Ranges: n.ranges, Window: memory, Meter: n.meter}
+	n.files = &files.Service{
+		Host: host, Store: n.store, Listings: n.listings, Ranges: n.ranges, Window: memory, Meter: n.meter,
+		Excerpts: files.NewExcerpts(min(descriptors.StoredFiles()/8, maxStreamedFiles)),
+	}
 }
 
 // OpenRelease is [files.Service.Open].
@@ -57,6 +64,8 @@ func (h filesHost) Fetch(ctx context.Context, r files.Request, entries []source.
 	// Each read checks its own bytes from the disk, so the files need no check before they are handed over.
 	return h.fetch(ctx, r.Target, r.Listing, entries, manner{delivery: true, stock: true}, r.Token, update, handOver)
 }
+
+func (h filesHost) Withdrawn(listing source.Listing) error { return h.names.Withdrawn(listing) }
 
 func (h filesHost) Reserve(entries []source.Entry) (release func()) {
 	return h.transfer.Reserve(entries)

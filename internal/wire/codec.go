@@ -59,7 +59,7 @@ var frames = [...]Message{
 	82: InventoryRequest{},
 
 	190: FindHolders{}, 191: Holders{}, 192: LayerRequest{}, 193: LeafRequest{}, 194: Hashes{}, 195: Demand{}, 196: DemandReply{},
-	197: Fetching{},
+	197: Fetching{}, 198: Streaming{},
 
 	170: Compare{}, 171: CompareReply{},
 

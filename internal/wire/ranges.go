@@ -129,3 +129,15 @@ type DemandReply struct {
 }
 
 func (DemandReply) limit() int { return SmallMessage }
+
+// MaxStreamed bounds Streaming.Keys.
+const MaxStreamed = 8192
+
+// Streaming tells a holder which of its files the sender's streams are using. It replaces the sender's last one, and has no answer.
+type Streaming struct {
+	Keys []source.Key `cbor:"1,keyasint,omitempty"`
+}
+
+func (Streaming) limit() int { return SmallMessage + MaxStreamed*48 }
+
+func (m Streaming) valid() bool { return len(m.Keys) <= MaxStreamed && all(m.Keys, source.Key.Valid) }

@@ -17,6 +17,8 @@ IN_FLIGHT = 64 << 20
 MAX_READS = 512
 FILES_AHEAD, BYTES_AHEAD = 64, 8 << 30
 """Files are begun until either is reached, so the daemon knows what comes next."""
+FILES_AT_ONCE = 256
+"""Files are opened so many at a time, and twice that are open at most."""
 SPARE_MEMORY = 1 << 30
 """Room beyond the files' sizes, for the gaps between tensors."""
 
@@ -134,7 +136,7 @@ class Stream:
         self, files: Sequence[int], plan: Callable[[int], Planner]
     ) -> Iterator[tuple[Any, Any]]:
         """Yield each label that the files' planners give, with a buffer of its bytes."""
-        return _Pass(self, plan, len(files)).run(files)
+        return _Pass(self, plan, len(files), list(files)).run()
 
 
 @dataclass
@@ -144,6 +146,7 @@ class _Pass:
     stream: Stream
     plan: Callable[[int], Planner]
     unfinished: int
+    unopened: list[int]
     ready: deque[int] = field(default_factory=deque)
     planning: deque[_File] = field(default_factory=deque)
     begun: dict[int, _File] = field(default_factory=dict)
@@ -156,10 +159,10 @@ class _Pass:
     request: dict[str, list[Any]] = field(default_factory=dict)
     """What has yet to be sent."""
 
-    def run(self, files: Sequence[int]) -> Iterator[tuple[Any, Any]]:
-        self.request["open"] = list(files)
+    def run(self) -> Iterator[tuple[Any, Any]]:
         while self.unfinished or self.arrived:
             self.begin_files()
+            self.open_files()
             self.send_reads()
             self.flush()
             if self.arrived:
@@ -201,6 +204,12 @@ class _Pass:
             self.request.setdefault("close", []).append(file.index)
             del self.begun[file.index]
             self.unfinished -= 1
+
+    def open_files(self) -> None:
+        """Open some more, if few are open. Each costs the daemon memory."""
+        while self.unopened and self.unfinished - len(self.unopened) <= FILES_AT_ONCE:
+            self.request.setdefault("open", []).extend(self.unopened[:FILES_AT_ONCE])
+            del self.unopened[:FILES_AT_ONCE]
 
     def may_begin(self) -> bool:
         if not self.ready or len(self.begun) >= FILES_AHEAD:

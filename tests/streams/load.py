@@ -20,6 +20,7 @@ parser.add_argument("folder", type=Path)
 parser.add_argument("--rank", default="0/1")
 parser.add_argument("--layers", default="0:1000")
 parser.add_argument("--pause", type=int)
+parser.add_argument("--pause-when-open", action="store_true")
 parser.add_argument("--timeout", type=float, default=90)
 options = parser.parse_args()
 rank, ranks = map(int, options.rank.split("/"))
@@ -53,6 +54,8 @@ for path in options.folder.glob("*.safetensors"):
 try:
     pause(0)
     with kettle.open(options.target, timeout=options.timeout) as release:
+        if options.pause_when_open:
+            pause(0)
         for count, (name, array) in enumerate(release.tensors(select), 1):
             expect(array.tobytes() == wanted.get(name), name)
             kept += [(name, array, wanted[name])] * (count % 5 == 0)

@@ -36,13 +36,15 @@ var noDisk = []string{"--quota", "4MiB", "--memory", "64MiB"}
 type site struct {
 	*cluster.Cluster
 	python, folder string
+	// target is what loaders open.
+	target string
 	// token is what the users have.
 	token string
 }
 
 // newSite starts some machines that have the model. Change, if set, changes its repository.
 func newSite(t *testing.T, holders int, change func(*hub.Repo)) *site {
-	s := &site{python: os.Getenv("HUB_PYTHON"), folder: t.TempDir(), token: token}
+	s := &site{python: os.Getenv("HUB_PYTHON"), folder: t.TempDir(), target: model, token: token}
 	if s.python == "" {
 		cluster.Missing(t, "HUB_PYTHON; see doc.go")
 	}
@@ -90,7 +92,7 @@ func (s *site) join(flags ...string) *cluster.Node {
 func (s *site) on(n *cluster.Node) cluster.User {
 	source, err := filepath.Abs("../../python")
 	s.Must(err)
-	return s.Me().With("KETTLE_DATA="+n.Data, "PATH="+filepath.Dir(n.Command("kettle").Path)+":"+os.Getenv("PATH"), "PYTHONPATH="+source,
+	return s.Me().With("KETTLE_DATA="+n.Data, "PATH="+filepath.Dir(s.Me().Command("kettle").Path)+":"+os.Getenv("PATH"), "PYTHONPATH="+source,
 		"PYTHONDONTWRITEBYTECODE=1", "OMP_NUM_THREADS=1", "HF_TOKEN="+s.token)
 }
 
@@ -116,7 +118,7 @@ type loader struct {
 
 // begin returns a loader that is about to open the model.
 func (s *site) begin(n *cluster.Node, tensors int, options ...string) *loader {
-	cmd := s.on(n).Command(s.python, append([]string{s.script("load.py"), model, s.folder, "--pause", fmt.Sprint(tensors)}, options...)...)
+	cmd := s.on(n).Command(s.python, append([]string{s.script("load.py"), s.target, s.folder, "--pause", fmt.Sprint(tensors)}, options...)...)
 	input, err := cmd.StdinPipe()
 	s.Must(err)
 	output, err := cmd.StdoutPipe()

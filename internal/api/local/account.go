@@ -28,6 +28,8 @@ type shares struct {
 	additions, closings int64
 	// mappedBytes bounds the memory that the user's streams share with the daemon, used or not.
 	mappedBytes int64
+	// streamed bounds the files that the user's streams have open. Each takes some 6 KB.
+	streamed int64
 }
 
 // mappedShare lets the sixteen ranks of a machine each map all of its memory.
@@ -37,6 +39,7 @@ func usualShares() shares {
 	return shares{
 		connections: int64(descriptors.PerCaller()), files: int64(min(descriptors.PassedFiles(), 1<<16)),
 		requestBytes: 64 << 20, listingBytes: 256 << 20, keptBytes: 512 << 20, additions: 32, closings: 4, mappedBytes: mappedShare,
+		streamed: 1 << 15,
 	}
 }
 
@@ -44,17 +47,17 @@ const unlimited = math.MaxInt64
 
 // account is what is left of one user's shares. It is safe for concurrent use.
 type account struct {
-	shares                                                                           shares
-	connections, files, requestBytes, listingBytes, additions, closings, mappedBytes *semaphore.Weighted
-	kept                                                                             *keptLists
-	readers                                                                          *storage.Readers // of the files that are being compared
+	shares                                                                                     shares
+	connections, files, requestBytes, listingBytes, additions, closings, mappedBytes, streamed *semaphore.Weighted
+	kept                                                                                       *keptLists
+	readers                                                                                    *storage.Readers // of the files that are being compared
 }
 
 func newAccount(s shares) *account {
 	share := semaphore.NewWeighted
 	return &account{
 		s, share(s.connections), share(s.files), share(s.requestBytes), share(s.listingBytes), share(s.additions), share(s.closings),
-		share(s.mappedBytes), &keptLists{limit: s.keptBytes}, storage.NewReaders(),
+		share(s.mappedBytes), share(s.streamed), &keptLists{limit: s.keptBytes}, storage.NewReaders(),
 	}
 }
 
@@ -82,7 +85,7 @@ func (a *accounts) of(c *conn) *account {
 		s := a.shares
 		for _, operator := range a.operators {
 			if uid == operator {
-				s = shares{unlimited, unlimited, unlimited, unlimited, unlimited, unlimited, unlimited, unlimited}
+				s = shares{unlimited, unlimited, unlimited, unlimited, unlimited, unlimited, unlimited, unlimited, unlimited}
 			}
 		}
 		a.byUser[uid] = newAccount(s)

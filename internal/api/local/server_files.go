@@ -98,7 +98,7 @@ func (x *exchange) pull(ctx context.Context, asked resolveRequest) error {
 		return err
 	}
 	if r.Stream != nil {
-		return x.stream(ctx, files.Request{Target: target, Listing: listing, Token: token}, want, r.file)
+		return x.stream(ctx, files.Request{Target: target, Listing: listing, Token: token, Resumed: r.Stream.Resumed}, want, r.file)
 	}
 	makeRoom := func(copies []source.Entry) error {
 		if !records {

@@ -3,22 +3,17 @@ package local
 import (
 	"context"
 	"os"
-	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/files"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 const (
-	// maxReads bounds the reads of one stream that wait their turn. Further requests are not read meanwhile.
+	// maxReads bounds the reads that one stream has under way. Further requests are not read meanwhile.
 	maxReads = 1 << 12
-	// maxCopiers bounds the goroutines that copy for one stream.
-	maxCopiers = 16
-	// descriptorsPerFile is what a stored file costs from its first read until it is closed.
-	descriptorsPerFile = 2
 )
 
 // Streamer is a Node that can read files without storing them.
@@ -41,30 +36,27 @@ type stream struct {
 	*exchange
 	release *files.Release
 	entries []source.Entry
-	memory  []byte
+	memory  *SharedMemory
 	// fail ends the stream with an error.
 	fail context.CancelCauseFunc
 
 	// open has the handle of each file that is open. It belongs to the goroutine that takes the requests.
 	open    map[int]*streamed
 	workers sync.WaitGroup
-	reads   chan *reading
-	done    chan int64
+	// unfinished has an element for each read that is under way. So reads, which has those that wait for the copiers, is never full.
+	unfinished chan struct{}
+	reads      chan *reading
+	done       chan int64
 }
 
 // streamed is an open file.
 type streamed struct {
 	*files.File
-	// charged is set once its descriptors have been taken from the user's share.
-	charged, checked bool
-}
+	checked bool
 
-// reading is a read that is under way.
-type reading struct {
-	Read
-	file *files.File
-	// parts counts those that have yet to be copied, and one more until all have been handed out.
-	parts atomic.Int64
+	mu sync.Mutex
+	// parked has the reads that wait for the file to get a source.
+	parked []*reading
 }
 
 // stream serves a stream until the caller leaves. It writes nothing to the memory after it has returned, and a daemon lets go of its data
@@ -88,7 +80,7 @@ func (x *exchange) stream(ctx context.Context, r files.Request, entries []source
 	x.noteStream(len(entries))
 	s := &stream{
 		exchange: x, release: release, entries: entries, memory: memory, open: map[int]*streamed{},
-		reads: make(chan *reading, maxReads), done: make(chan int64, maxReads),
+		unfinished: make(chan struct{}, maxReads), reads: make(chan *reading, maxReads), done: make(chan int64, maxReads),
 	}
 	ctx, s.fail = context.WithCancelCause(release.Context())
 	s.startCopying(ctx)
@@ -119,7 +111,7 @@ func (x *exchange) noteStream(files int) {
 
 // take carries out one request.
 func (s *stream) take(ctx context.Context, r StreamRequest) {
-	s.prepare(r.Open)
+	s.prepare(r.Open, r.Roots)
 	for _, index := range r.Check {
 		if f := s.file(index); f != nil && !f.checked {
 			f.checked = true
@@ -151,15 +143,24 @@ func (s *stream) answer(r StreamReply, err error) {
 	}
 }
 
-func (s *stream) prepare(indexes []int) {
+func (s *stream) prepare(indexes []int, roots []manifest.Hash) {
 	var handles []*files.File
 	indexOf := map[*files.File]int{}
-	for _, index := range indexes {
+	for i, index := range indexes {
 		if index < 0 || index >= len(s.entries) || s.open[index] != nil {
 			s.fail(errcode.New(errcode.Invalid, "the stream cannot open file %d: there is none, or it is open already", index))
 			return
 		}
-		f := s.release.File(s.entries[index])
+		if !s.account.streamed.TryAcquire(1) {
+			s.fail(overShare("files open in streams"))
+			return
+		}
+		var f *files.File
+		if i < len(roots) {
+			f = s.release.Resume(s.entries[index], roots[i])
+		} else {
+			f = s.release.File(s.entries[index])
+		}
 		s.open[index], handles, indexOf[f] = &streamed{File: f}, append(handles, f), index
 	}
 	if len(handles) > 0 {
@@ -188,10 +189,8 @@ func (s *stream) fileOf(e Extent) *streamed {
 }
 
 func (s *stream) close(index int) {
-	f := s.open[index]
-	if f.Close(); f.charged {
-		s.account.files.Release(descriptorsPerFile)
-	}
+	s.open[index].Close()
+	s.account.streamed.Release(1)
 	delete(s.open, index)
 }
 
@@ -200,82 +199,13 @@ func (s *stream) enqueue(ctx context.Context, r Read) {
 	if f == nil {
 		return
 	}
-	if _, length, _, rows := r.Extent().shape(); r[1] < 0 || r[1] > int64(len(s.memory))-length*rows {
+	if start, length := r.Place(); !s.memory.has(start, length) {
 		s.fail(errcode.New(errcode.Invalid, "the stream asks for a read that does not fit in its memory"))
 		return
 	}
-	if f.charged = f.charged || s.account.files.TryAcquire(descriptorsPerFile); !f.charged {
-		s.fail(overShare("files open"))
-		return
-	}
 	select {
-	case s.reads <- &reading{Read: r, file: f.File}:
+	case s.unfinished <- struct{}{}:
+		s.reads <- &reading{Read: r, file: f}
 	case <-ctx.Done():
-	}
-}
-
-// startCopying starts the goroutines that carry out the reads, in their order and on many cores.
-func (s *stream) startCopying(ctx context.Context) {
-	type part struct {
-		*reading
-		start, end int64
-	}
-	copiers := min(runtime.NumCPU(), maxCopiers)
-	parts := make(chan part, copiers)
-	s.workers.Go(func() {
-		defer close(parts)
-		for {
-			select {
-			case r := <-s.reads:
-				r.parts.Add(1)
-				for start, end := range r.Extent().parts() {
-					if r.parts.Add(1); ctx.Err() != nil {
-						return
-					}
-					parts <- part{r, start, end}
-				}
-				s.finishPart(ctx, r)
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
-	for range copiers {
-		s.workers.Go(func() {
-			for p := range parts {
-				to := &rowWriter{extent: p.Extent(), rows: s.memory[p.Read[1]:], at: p.start}
-				if _, err := p.file.Copy(ctx, to, p.start, p.end); err != nil {
-					s.fail(err)
-				} else {
-					s.finishPart(ctx, p.reading)
-				}
-			}
-		})
-	}
-	s.workers.Go(func() { s.sendDone(ctx) })
-}
-
-func (s *stream) finishPart(ctx context.Context, r *reading) {
-	if r.parts.Add(-1) == 0 {
-		select {
-		case s.done <- r.ID():
-		case <-ctx.Done():
-		}
-	}
-}
-
-// sendDone tells the caller of the reads that have ended, several at a time if they end quickly.
-func (s *stream) sendDone(ctx context.Context) {
-	for {
-		select {
-		case id := <-s.done:
-			ids := []int64{id}
-			for range len(s.done) {
-				ids = append(ids, <-s.done)
-			}
-			s.tell(reply{Stream: &StreamReply{Done: ids}})
-		case <-ctx.Done():
-			return
-		}
 	}
 }

@@ -14,6 +14,8 @@ import (
 type StreamRequest struct {
 	// Open has the files that will be read. Each gets a Ready, and only then may the other fields name it.
 	Open []int `json:"open,omitempty"`
+	// Roots has one for each of the first files of Open that an earlier daemon has said were ready. Those come in the order of its answers.
+	Roots []manifest.Hash `json:"roots,omitempty"`
 	// Check has the files that will be read whole. Each gets a Checked, unless it fails to match the origin's digest.
 	Check []int `json:"check,omitempty"`
 	// Expect has what later reads will ask for, in their order. The node fetches ahead by it.
@@ -22,6 +24,8 @@ type StreamRequest struct {
 	Read []Read `json:"read,omitempty"`
 	// Close has the files that are no longer needed, and have no read under way.
 	Close []int `json:"close,omitempty"`
+	// Resumed is only for the request that begins a stream. It says that an earlier daemon has served the stream.
+	Resumed bool `json:"resumed,omitempty"`
 }
 
 // StreamReply is an answer to one of those. One field is set, besides Root.
@@ -77,6 +81,9 @@ type Read [7]int64
 // ID returns what the read's Done will have.
 func (r Read) ID() int64 { return r[0] }
 
+// Place returns where the read's bytes go in the shared memory.
+func (r Read) Place() (start, length int64) { return r[1], r[4] * r[6] }
+
 // Extent returns what is read.
 func (r Read) Extent() Extent { return Extent(r[2:]) }
 
@@ -85,10 +92,23 @@ type rowWriter struct {
 	extent Extent
 	rows   []byte
 	at     int64 // in the file
+	// check, if set, may refuse a write to some of rows.
+	check func(start, end int64) error
+}
+
+// packed returns how many bytes of the rows lie before an offset in the file.
+func (w *rowWriter) packed(at int64) int64 {
+	offset, length, stride, _ := w.extent.shape()
+	return (at-offset)/stride*length + min((at-offset)%stride, length)
 }
 
 func (w *rowWriter) Write(p []byte) (int, error) {
 	offset, length, stride, _ := w.extent.shape()
+	if w.check != nil {
+		if err := w.check(w.packed(w.at), w.packed(w.at+int64(len(p)))); err != nil {
+			return 0, err
+		}
+	}
 	row, column := (w.at-offset)/stride, (w.at-offset)%stride
 	for rest := p; ; row, column = row+1, 0 {
 		if column < length {
@@ -103,8 +123,8 @@ func (w *rowWriter) Write(p []byte) (int, error) {
 }
 
 // Stream begins to stream the files at the given indexes of the listing, which must ascend. Memory is a memfd that cannot shrink.
-func (p *Pull) Stream(want []int, memory *os.File) {
-	p.call.tell(request{Want: p.indexes(want), Stream: &StreamRequest{}})
+func (p *Pull) Stream(want []int, memory *os.File, resumed bool) {
+	p.call.tell(request{Want: p.indexes(want), Stream: &StreamRequest{Resumed: resumed}})
 	p.call.tell(request{}, memory)
 }
 

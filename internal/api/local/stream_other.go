@@ -10,7 +10,12 @@ import (
 
 var errNoStreams = errcode.New(errcode.Invalid, "streams need Linux; use `kettle pull`")
 
-// SealMemory fails here.
-func SealMemory(*os.File) error { return errNoStreams }
+// ShareMemory fails here.
+func ShareMemory(*os.File) (*SharedMemory, error) { return nil, errNoStreams }
 
-func (*account) mapMemory(*os.File) ([]byte, func(), error) { return nil, nil, errNoStreams }
+// Pay does nothing here.
+func (*SharedMemory) Pay([]Read) {}
+
+func (*SharedMemory) isPaid(_, _ int64) bool { return false }
+
+func (*account) mapMemory(*os.File) (*SharedMemory, func(), error) { return nil, nil, errNoStreams }

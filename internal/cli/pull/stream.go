@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"os"
 	"slices"
 
@@ -31,8 +32,10 @@ type Stream struct {
 
 	// opened is what the program has been told. It outlasts the Pull, which a retry in another data folder replaces.
 	opened *Opened
-	// begun is set once a request has come.
-	begun bool
+	// shared is Memory, once a request has come.
+	shared *local.SharedMemory
+	// announcements counts the times that the program has been told of a file that is ready.
+	announcements int
 	// order has the open files, as they were opened.
 	order []int
 	files map[int]*streamedFile
@@ -58,9 +61,10 @@ type Opened struct {
 
 // streamedFile is what the program has asked of an open file.
 type streamedFile struct {
-	// ready is set once the present node has said so, and announced once the program has been told.
-	ready, announced bool
-	checking         bool
+	// ready is set once the present node has said so.
+	ready, checking bool
+	// announced is which of the announcements was this file's, or zero.
+	announced int
 	// expected has every extent that the program has expected, and read counts those that have been read since.
 	expected []local.Extent
 	read     map[local.Extent]int
@@ -77,23 +81,23 @@ func (s *Stream) Run(ctx context.Context, p *Pull, node local.Client) error {
 	}
 	defer remote.Close()
 	var first local.StreamRequest
-	if !s.begun {
+	if s.shared == nil {
 		select {
 		case first = <-s.Requests:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := local.SealMemory(s.Memory); err != nil {
+		if s.shared, err = local.ShareMemory(s.Memory); err != nil {
 			return errcode.New(errcode.Invalid, "cannot share the stream's memory: %w", err)
 		}
-		s.begun, s.files, s.roots, s.reads = true, map[int]*streamedFile{}, map[int]manifest.Hash{}, map[int64]*streamedFile{}
+		s.files, s.roots, s.reads = map[int]*streamedFile{}, map[int]manifest.Hash{}, map[int64]*streamedFile{}
 	}
-	remote.Stream(want, s.Memory)
+	remote.Stream(want, s.Memory, len(s.roots) > 0)
 	s.unclosed = map[int]bool{}
 	for _, f := range s.files {
 		f.ready = false
 	}
-	remote.Ask(local.StreamRequest{Open: s.order})
+	remote.Ask(s.reopening())
 	replies, ended := make(chan local.StreamReply), make(chan error, 1)
 	go func() {
 		for {
@@ -119,6 +123,18 @@ func (s *Stream) Run(ctx context.Context, p *Pull, node local.Client) error {
 		}
 	}
 	return err
+}
+
+// reopening returns the request that opens the program's files on a new node, in the order in which the program reads them.
+func (s *Stream) reopening() (r local.StreamRequest) {
+	place := func(index int) int { return cmp.Or(s.files[index].announced, math.MaxInt) }
+	r.Open = slices.SortedStableFunc(slices.Values(s.order), func(a, b int) int { return cmp.Compare(place(a), place(b)) })
+	for _, index := range r.Open {
+		if s.files[index].announced > 0 {
+			r.Roots = append(r.Roots, s.roots[index])
+		}
+	}
+	return r
 }
 
 // resolve returns the node's listing, and the indexes of the stream's files in it.
@@ -223,6 +239,7 @@ func (s *Stream) pass(remote *local.Pull, r local.StreamRequest) error {
 	if unknown {
 		return errNotOpen
 	}
+	s.shared.Pay(r.Read)
 	ask(remote, now)
 	return nil
 }
@@ -267,11 +284,12 @@ func (s *Stream) hear(remote *local.Pull, r local.StreamReply) error {
 		return errcode.New(errcode.Corrupt, "%s has been given with two different contents; look for a faulty node", s.opened.Files[index].Path)
 	}
 	s.roots[index], f.ready = r.Root, true
-	if f.announced {
+	if f.announced > 0 {
 		ask(remote, f.unanswered(index))
 		return nil
 	}
-	f.announced = true
+	s.announcements++
+	f.announced = s.announcements
 	return s.Answer(local.StreamReply{Ready: r.Ready})
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -25,6 +26,8 @@ type File struct {
 	entry   source.Entry
 	ctx     context.Context // It ends when the handle or its release is closed.
 	cancel  context.CancelFunc
+	// turn is the file's place among those that have become ready.
+	turn atomic.Int64
 
 	mu sync.Mutex // guards what follows
 	// At most one of loan and search is set.
@@ -35,8 +38,9 @@ type File struct {
 	// digest is the file's SHA-256, and holders is set if the latest loan was theirs.
 	digest  manifest.Hash
 	holders *ranges.File
-	// repairs counts the loans whose stored copy was bad, and damaged is set until the last of those copies has been verified.
+	// repairs counts the loans whose stored copy was bad, and fault says how the last was. Damaged is set until that copy has been verified.
 	repairs int
+	fault   error
 	damaged bool
 }
 
@@ -44,12 +48,24 @@ type File struct {
 type search struct {
 	done chan struct{} // closed once the file has a loan, or err is set
 	err  error
+	// optional is set if the search ends with neither, rather than fetch the file.
+	optional bool
 }
 
 // File returns a new handle to one of the listing's files. Nothing is fetched until it is read or prepared.
 func (r *Release) File(e source.Entry) *File {
 	f := &File{release: r, entry: e}
 	f.ctx, f.cancel = context.WithCancel(r.ctx)
+	f.turn.Store(lastTurn)
+	return f
+}
+
+// Resume is File for one that an earlier daemon has said was ready, with some root. The calls must come in the order of those answers.
+// Its caller may be waiting for it, so it gets ready even with no source, and is fetched once it is read.
+func (r *Release) Resume(e source.Entry, root manifest.Hash) *File {
+	f := r.File(e)
+	f.root = root
+	f.turn.Store(r.turns.Add(1))
 	return f
 }
 
@@ -109,6 +125,23 @@ func (f *File) Copy(ctx context.Context, w io.Writer, start, end int64) (int64, 
 	return f.CopyWaiting(ctx, w, start, end, until(ctx))
 }
 
+// ErrNoSource means that a file has lost its source, and that the caller should call [File.Await].
+var ErrNoSource = errors.New("the file has no source")
+
+// TryCopy is Copy, but fails with ErrNoSource instead of waiting for a source.
+func (f *File) TryCopy(ctx context.Context, w io.Writer, start, end int64) (int64, error) {
+	return f.copy(ctx, w, start, end, nil, until(ctx))
+}
+
+// Await returns once the file has a source.
+func (f *File) Await(ctx context.Context) error {
+	l, err := f.borrow(until(ctx))
+	if err == nil {
+		l.users.Done()
+	}
+	return err
+}
+
 // Wait returns nil once a channel is closed, or an error that ends the read.
 type Wait func(ready <-chan struct{}) error
 
@@ -126,13 +159,19 @@ func until(ctx context.Context) Wait {
 // CopyWaiting is Copy for a caller that has something to do while it waits for a source or for blocks, such as to keep its client alive.
 // It returns the errors of w and of wait as they are.
 func (f *File) CopyWaiting(ctx context.Context, w io.Writer, start, end int64, wait Wait) (int64, error) {
+	return f.copy(ctx, w, start, end, wait, wait)
+}
+
+func (f *File) copy(ctx context.Context, w io.Writer, start, end int64, forSource, forBlocks Wait) (int64, error) {
 	at := start
 	for at < end {
-		l, err := f.borrow(wait)
+		l, err := f.borrow(forSource)
 		if err != nil {
 			return at - start, err
 		}
-		n, err := l.copy(ctx, f.release.plan, w, at, end, wait)
+		ended := f.release.holding.beginRead()
+		n, err := l.copy(ctx, f.release.plan, w, at, end, forBlocks)
+		ended()
 		l.users.Done()
 		if at += n; err != nil && !f.replace(l, err) {
 			return at - start, f.explain(err)
@@ -164,7 +203,8 @@ func (f *File) explain(err error) error {
 	return err
 }
 
-// borrow returns the file's source, once there is one. The caller must call Done on its users.
+// borrow returns the file's source, once there is one. The caller must call Done on its users. With a nil wait, it may fail
+// with ErrNoSource.
 func (f *File) borrow(wait Wait) (*loan, error) {
 	for f.ctx.Err() == nil {
 		f.mu.Lock()
@@ -172,6 +212,9 @@ func (f *File) borrow(wait Wait) (*loan, error) {
 			l.users.Add(1)
 			f.mu.Unlock()
 			return l, nil
+		} else if wait == nil {
+			f.mu.Unlock()
+			return nil, ErrNoSource
 		}
 		s, isNew := f.beginSearch()
 		f.mu.Unlock()
@@ -195,14 +238,14 @@ func (f *File) beginSearch() (_ *search, isNew bool) {
 	return f.search, isNew
 }
 
-// endSearch gives the file a loan, or fails the reads that wait for one.
+// endSearch gives the file a loan, or fails the reads that wait for one. An optional search may do neither.
 func (f *File) endSearch(l *loan, err error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if err == nil && !f.root.IsZero() && f.root != l.root {
+	if l != nil && !f.root.IsZero() && f.root != l.root {
 		err = f.explain(ranges.ErrFalseHolder)
 	}
-	if f.search.err = cmp.Or(context.Cause(f.ctx), err); f.search.err == nil {
+	if f.search.err = cmp.Or(context.Cause(f.ctx), err); f.search.err == nil && l != nil {
 		f.loan, f.root, f.digest, f.holders = l, l.root, l.digest, l.holders
 	}
 	close(f.search.done)
@@ -213,33 +256,43 @@ func (f *File) endSearch(l *loan, err error) error {
 // replace ends a loan if its read has failed for a reason that another source could cure, and reports whether it has.
 func (f *File) replace(l *loan, err error) bool {
 	_, bad := errors.AsType[*storage.BadPieceError](err)
-	away := errors.Is(err, ranges.ErrNoHolder) && f.release.request.Sources == Anywhere
-	if !bad && !away && !errors.Is(err, storage.ErrChanged) {
+	_, closed := errors.AsType[unopened](err)
+	switch {
+	case bad || closed:
+		f.endLoan(l, err)
+	case errors.Is(err, ranges.ErrNoHolder) && f.release.request.Sources == Anywhere:
+		f.endLoan(l, nil)
+	default:
 		return false
 	}
+	return true
+}
+
+// endLoan has later reads find another source. Fault is set if the loan's stored copy has failed.
+func (f *File) endLoan(l *loan, fault error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.loan == l {
 		f.loan = nil
 		close(l.ended)
-		if l.holders == nil {
-			f.repairs, f.damaged = f.repairs+1, true
+		if fault != nil {
+			f.repairs, f.fault, f.damaged = f.repairs+1, fault, true
 		}
 	}
-	return true
 }
 
-// repair has a stored copy verified, if a read has found it bad.
-func (f *File) repair() error {
+// repair has a stored copy verified, if a read has found it bad. It reports whether any read ever has, and returns an error if another
+// copy in this store is not worth a try.
+func (f *File) repair() (failed bool, hopeless error) {
 	f.mu.Lock()
-	repairs, damaged := f.repairs, f.damaged
+	repairs, fault, damaged := f.repairs, f.fault, f.damaged
 	f.damaged = false
 	f.mu.Unlock()
 	if repairs > maxRepairs {
-		return errcode.New(errcode.Disk, "the node's copy keeps going bad; check its disk, and what else writes to it")
+		return true, errcode.New(errcode.Disk, "the node's copy keeps going bad (%v); check its disk, and what else writes to it", fault)
 	}
 	if damaged {
 		f.release.Host.Verify(f.ctx, f.entry.Key)
 	}
-	return nil
+	return repairs > 0, nil
 }

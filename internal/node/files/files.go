@@ -15,6 +15,7 @@ import (
 	"hash/fnv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,6 +30,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
+// afterUse is how long a published release stays in use after a stream of it has ended.
+const afterUse = 5 * time.Second
+
 // Host is the part of the node that fetches files into the store, and keeps them there.
 type Host interface {
 	// Fetch stores some files in about their order, and calls sealed for each. The calls may overlap. A file stays until its call
@@ -36,6 +40,8 @@ type Host interface {
 	Fetch(ctx context.Context, r Request, entries []source.Entry, update func(status.File), sealed func(source.Entry, storage.Record) error) error
 	// Reserve keeps some files from being evicted until release is called.
 	Reserve(entries []source.Entry) (release func())
+	// Withdrawn returns an error if a listing was published, and no longer is.
+	Withdrawn(source.Listing) error
 	// Verify checks a stored file that has a bad piece, and drops what is bad.
 	Verify(context.Context, source.Key)
 }
@@ -48,6 +54,8 @@ type Service struct {
 	Ranges   *ranges.Service
 	Window   *window.Window
 	Meter    *meter.Meter
+	// Excerpts has the stored files that streams read.
+	Excerpts *Excerpts
 }
 
 // Sources says where a release's files may be read from.
@@ -72,6 +80,8 @@ type Request struct {
 	Sources Sources
 	// User tells the machine's users apart. The ranks of one job keep in step, and only those of one user count as such.
 	User any
+	// Resumed is set for a stream that an earlier daemon has served.
+	Resumed bool
 	// Waiting, if set, is told why a read waits. Calls may overlap.
 	Waiting func(reason string)
 }
@@ -90,11 +100,18 @@ type Release struct {
 	permit     *listings.Permit
 	permitTurn *semaphore.Weighted // A permit serves one goroutine at a time.
 
+	holding  *holding
+	excerpts *Excerpts
+
 	// listedID is the identifier of the listing's roots, or zero. It is set only if the target is an identifier.
 	listedID manifest.Hash
 	// The rest is only for a stream.
 	crowd uint64
 	plan  *window.Plan
+	// turns counts the files that have become ready.
+	turns atomic.Int64
+	// announcing is held to give a file its turn and tell the caller, so that both have one order.
+	announcing sync.Mutex
 	// seat is taken when the first file is read from other machines.
 	seat      *ranges.Seat
 	takeSeat  sync.Once
@@ -124,7 +141,12 @@ func (s *Service) Open(ctx context.Context, request Request) (*Release, error) {
 		r.listedID, _ = request.Listing.ReleaseID() // Each file is then refused, unless it has the identifier by itself.
 	}
 	r.ctx, r.cancel = context.WithCancel(allowed)
+	r.holding = newHolding(request.Listing.Published != nil)
+	r.excerpts = NewExcerpts(1) // A client of the endpoint may be slow to take its bytes.
 	if request.Sources == Anywhere {
+		r.excerpts = s.Excerpts
+		r.hadHolder.Store(request.Resumed)
+		s.Ranges.AddUser(r.holding)
 		r.crowd = crowdOf(request.Listing)
 		r.plan = s.Window.NewPlan(companions{request.User, r.crowd})
 	}
@@ -170,11 +192,23 @@ func (r *Release) Close() {
 	r.workers.Wait()
 	if r.plan != nil {
 		r.plan.Close()
+		r.endUses()
 	}
 	r.permit.Close()
 	if r.seat != nil {
 		r.seat.Leave()
 	}
+}
+
+// endUses lets the holders remove a stream's files. The caller may be about to go on with another stream, or with the next daemon, so a
+// published release stays a little longer: once its keepers have removed it, it is gone.
+func (r *Release) endUses() {
+	var after time.Duration
+	if r.holding.published {
+		after = afterUse
+	}
+	service, user := r.Ranges, r.holding
+	time.AfterFunc(after, func() { service.RemoveUser(user) })
 }
 
 // forget ends the fetches ahead of a file's reader.

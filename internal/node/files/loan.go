@@ -27,12 +27,8 @@ type loan struct {
 	pieces  *ranges.Pieces
 	// proven is set if the file's piece hashes follow from an identifier, and so need no digest.
 	proven bool
-	// The stored file is opened by the first read, since a release may have more files than a caller may have descriptors.
-	opening sync.Once
-	excerpt storage.Excerpt
-	problem error
 
-	// ended is closed when a read gives the loan up. Users counts the reads under way, and grows only while the file has the loan.
+	// ended is closed when the file gives the loan up. Users counts the reads under way, and grows only while the file has the loan.
 	ended chan struct{}
 	users sync.WaitGroup
 }
@@ -40,6 +36,8 @@ type loan struct {
 func newLoan(f *File, root, digest manifest.Hash) *loan {
 	return &loan{file: f, root: root, digest: digest, ended: make(chan struct{})}
 }
+
+func (l *loan) use() ranges.Use { return ranges.Use{Key: l.file.entry.Key, Holders: l.holders} }
 
 // await returns once the loan has ended or its file is closed, and the last read has returned.
 func (l *loan) await() {
@@ -53,7 +51,7 @@ func (l *loan) await() {
 	}
 	l.file.mu.Unlock()
 	l.users.Wait()
-	l.excerpt.Close()
+	l.file.release.excerpts.close(l)
 }
 
 // span is some bytes of one piece, counted from the start of the file.
@@ -97,13 +95,10 @@ func (l *loan) copyBlocks(ctx context.Context, w io.Writer, s span, wait Wait) (
 func (l *loan) copySpan(ctx context.Context, plan *window.Plan, w io.Writer, index int, s span, wait Wait) (int64, error) {
 	r, layout := l.file.release, l.file.entry.Key.Layout()
 	if l.holders == nil {
-		l.opening.Do(l.openStored)
-		if l.problem != nil {
-			return 0, l.problem
-		} else if err := r.confirm(ctx); err != nil {
+		if err := r.confirm(ctx); err != nil {
 			return 0, err
 		}
-		return l.excerpt.Copy(w, s.start, s.end)
+		return r.excerpts.copy(l, w, s)
 	}
 	// A read that reaches the end of a piece takes all of the piece. So whoever reads a whole file has checked every link to its digest.
 	first, name := layout.Offset(index), l.pieces.Name(index)
@@ -121,11 +116,21 @@ func (l *loan) copySpan(ctx context.Context, plan *window.Plan, w io.Writer, ind
 	return piece.Copy(w, s.start-first, s.end-first)
 }
 
-func (l *loan) openStored() {
-	l.excerpt, l.problem = l.file.release.Store.Excerpt(l.file.entry.Key)
-	if l.problem == nil && manifest.Root(l.excerpt.Layout, l.excerpt.Layer) != l.root { // A repair has changed it since.
-		l.problem = storage.ErrChanged
+// unopened is why a stored file could not be opened.
+type unopened struct{ error }
+
+func (u unopened) Unwrap() error { return u.error }
+
+func (l *loan) openStored() (storage.Excerpt, error) {
+	file, err := l.file.release.Store.Excerpt(l.file.entry.Key)
+	if err != nil {
+		return storage.Excerpt{}, unopened{err}
 	}
+	if manifest.Root(file.Layout, file.Layer) != l.root { // A repair has changed it since.
+		file.Close()
+		return storage.Excerpt{}, unopened{storage.ErrChanged}
+	}
+	return file, nil
 }
 
 // checkDigest is [File.CheckDigest] for one source.

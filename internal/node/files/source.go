@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/ranges"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -31,21 +33,26 @@ const (
 	holderPause    = 100 * time.Millisecond
 	holderPatience = 5 * time.Second
 	returnPatience = time.Minute
+	// keeperPause replaces holderPause after that, while a published release waits for its keepers.
+	keeperPause = time.Second
 )
 
 // Prepare finds sources for some new handles in the background, and calls ready for each, unless it has been closed. The files that some
 // machine has sealed come first and in order, so all machines read them in the same order. The rest come as they are sealed here. If the
-// store is small, a file comes only once earlier ones have been closed. Calls of ready may overlap.
+// store is small, a file comes only once earlier ones have been closed. The caller should read them in the order of the calls.
 func (r *Release) Prepare(files []*File, ready func(*File, error)) {
 	searches := map[*File]*search{}
 	for _, f := range files {
 		f.mu.Lock()
 		searches[f], _ = f.beginSearch()
+		searches[f].optional = f.turn.Load() != lastTurn
 		f.mu.Unlock()
 	}
 	r.workers.Go(func() {
 		r.find(files, func(f *File) {
-			if f.ctx.Err() == nil {
+			r.announcing.Lock()
+			defer r.announcing.Unlock()
+			if f.turn.CompareAndSwap(lastTurn, r.turns.Add(1)); f.ctx.Err() == nil {
 				ready(f, searches[f].err)
 			}
 		})
@@ -65,6 +72,32 @@ func (r *Release) startSearch(f *File) {
 
 // find carries out the searches of some files, and calls ended after each.
 func (r *Release) find(files []*File, ended func(*File)) {
+	for {
+		unsealed := r.lookAll(files, ended)
+		if len(unsealed) == 0 {
+			return
+		}
+		left, err := r.fetch(unsealed, ended)
+		if earlier, ok := errors.AsType[madeWay](err); ok {
+			<-earlier.done // Each search ends with the release.
+			files = left
+			continue
+		}
+		unstorable := errcode.Is(err, errcode.NoSpace) || errcode.Is(err, errcode.Disk)
+		for _, f := range left {
+			if unstorable && r.request.Sources == Anywhere {
+				r.awaitHolder(f, err)
+			} else {
+				_ = f.endSearch(nil, err)
+			}
+			ended(f)
+		}
+		return
+	}
+}
+
+// lookAll ends the searches of the files that need no fetch, and returns the others.
+func (r *Release) lookAll(files []*File, ended func(*File)) (unsealed []*File) {
 	looks := make([]chan error, len(files))
 	for i := range looks {
 		looks[i] = make(chan error, 1)
@@ -79,41 +112,39 @@ func (r *Release) find(files []*File, ended func(*File)) {
 			})
 		}
 	})
-	var unsealed []*File
 	for i, f := range files {
-		if errors.Is(<-looks[i], ranges.ErrNoHolder) && r.request.Sources != FromHolders {
+		if r.needsFetch(<-looks[i]) {
 			unsealed = append(unsealed, f)
 		} else {
 			ended(f)
 		}
 	}
-	if len(unsealed) == 0 {
-		return
-	}
-	left, err := r.fetch(unsealed, ended)
-	for _, f := range left {
-		if errcode.Is(err, errcode.NoSpace) && r.request.Sources == Anywhere {
-			r.awaitHolder(f, err)
-		} else {
-			_ = f.endSearch(nil, err)
-		}
-		ended(f)
-	}
+	return unsealed
 }
 
-// look ends a file's search, unless it returns an ErrNoHolder and the file may be fetched.
-func (r *Release) look(f *File) error {
-	err, sources := f.repair(), r.request.Sources
+func (r *Release) needsFetch(looked error) bool {
+	return errors.Is(looked, ranges.ErrNoHolder) && r.request.Sources != FromHolders
+}
+
+// look ends a file's search, unless it returns an error for which needsFetch holds.
+func (r *Release) look(f *File) (err error) {
+	failed, hopeless := f.repair()
 	record, _ := r.Store.Record(f.entry.Key)
-	switch stored := record.Sealed || f.entry.Key.Size == 0; {
-	case err != nil:
-	case sources == FromStore, sources == Anywhere && stored:
+	switch stored, sources := record.Sealed || f.entry.Key.Size == 0, r.request.Sources; {
+	case sources == FromStore && failed: // Only a fetch replaces a copy that cannot be opened.
+		err = ranges.ErrNoHolder
+	case sources == FromStore, sources == Anywhere && stored && !failed:
 		err = r.lendStored(f, record)
 	default:
 		err = r.lendRemote(f)
 	}
-	mayFetch := errors.Is(err, ranges.ErrNoHolder) && sources != FromHolders
-	if err != nil && !mayFetch && !errors.Is(err, errLent) {
+	if r.needsFetch(err) && hopeless != nil {
+		err = hopeless
+	}
+	switch {
+	case r.needsFetch(err) && f.search.optional: // Only this goroutine may end the search.
+		return f.endSearch(nil, nil)
+	case err != nil && !r.needsFetch(err) && !errors.Is(err, errLent):
 		_ = f.endSearch(nil, f.explain(err))
 	}
 	return err
@@ -131,9 +162,13 @@ func (r *Release) lend(l *loan, end func()) error {
 	if l.holders == nil {
 		r.forget(l.file.entry.Key)
 	}
+	r.holding.addLoan(l)
+	r.Ranges.UsesChanged()
 	r.workers.Go(func() {
 		defer end()
 		l.await()
+		r.holding.removeLoan(l)
+		r.Ranges.UsesChanged()
 	})
 	return nil
 }
@@ -210,21 +245,33 @@ func (r *Release) lendRemote(f *File) error {
 
 // fetch gets some files into the store, and lends each as it is sealed. If that fails, it returns those whose searches go on.
 func (r *Release) fetch(files []*File, ended func(*File)) (left []*File, _ error) {
-	ctx, cancel := context.WithCancel(r.ctx)
+	ctx, cancel := context.WithCancelCause(r.ctx)
+	defer cancel(nil)
 	var mu sync.Mutex
-	unsealed, entries := map[string]*File{}, make([]source.Entry, len(files))
+	unsealed, entries, turn := map[string]*File{}, make([]source.Entry, len(files)), int64(lastTurn)
 	for i, f := range files {
-		unsealed[f.entry.Path], entries[i] = f, f.entry
+		unsealed[f.entry.Path], entries[i], turn = f, f.entry, min(turn, f.turn.Load())
 	}
+	defer r.holding.addFetch(&fetching{turn, cancel})()
+	r.Ranges.UsesChanged()
 	r.workers.Go(func() { // Nobody waits for the fetch once every file is closed.
 		for _, f := range files {
-			<-f.ctx.Done()
+			select {
+			case <-f.ctx.Done():
+			case <-ctx.Done():
+			}
 		}
-		cancel()
+		cancel(nil)
 	})
 	update := func(f status.File) {
 		if f.Waiting != "" {
 			r.request.Waiting(f.Path + ": " + f.Waiting)
+		}
+		mu.Lock()
+		waiting := unsealed[f.Path]
+		mu.Unlock()
+		if waiting != nil && strings.HasSuffix(f.Waiting, gc.ErrInUse.Error()) {
+			r.holding.makeWay(waiting)
 		}
 	}
 	err := r.Host.Fetch(ctx, r.request, entries, update, func(e source.Entry, record storage.Record) error {
@@ -238,27 +285,46 @@ func (r *Release) fetch(files []*File, ended func(*File)) (left []*File, _ error
 		<-returned
 		return nil
 	})
-	return slices.DeleteFunc(slices.Clone(files), func(f *File) bool { return unsealed[f.entry.Path] == nil }), cmp.Or(context.Cause(r.ctx), err)
+	return slices.DeleteFunc(slices.Clone(files), func(f *File) bool { return unsealed[f.entry.Path] == nil }), cmp.Or(context.Cause(ctx), err)
 }
 
-// awaitHolder ends the search of a file for which this machine has no room, once another machine has sealed the file.
-func (r *Release) awaitHolder(f *File, noRoom error) {
+// awaitHolder ends the search of a file that this machine cannot store, once another machine has sealed the file.
+func (r *Release) awaitHolder(f *File, unstorable error) {
 	patience := holderPatience
 	if r.hadHolder.Load() {
 		patience = returnPatience
 	}
-	for hoped := time.Now(); ; {
+	began, pause := time.Now(), holderPause
+	for hoped := began; ; _ = loop.Sleep(f.ctx, pause) { // If the sleep fails, so does the next look.
 		err := r.look(f)
-		switch {
-		case !errors.Is(err, ranges.ErrNoHolder):
-			return
-		case errors.Is(err, ranges.ErrHolderAway), errors.Is(err, ranges.ErrComing):
-			hoped = time.Now()
-			r.request.Waiting(fmt.Sprintf("%s: this machine has no room for it, and %v", f.entry.Path, err))
-		case time.Since(hoped) > patience || f.entry.Key.ByAddress():
-			_ = f.endSearch(nil, fmt.Errorf("%w; nor can %s be streamed from another machine, so pull it on one that has room", noRoom, f.entry.Path))
+		if !r.needsFetch(err) {
 			return
 		}
-		_ = loop.Sleep(f.ctx, holderPause) // The next look fails too.
+		if time.Since(began) > patience {
+			if withdrawn := r.Host.Withdrawn(r.request.Listing); withdrawn != nil {
+				_ = f.endSearch(nil, withdrawn)
+				return
+			}
+		}
+		switch {
+		case errors.Is(err, ranges.ErrHolderAway), errors.Is(err, ranges.ErrComing):
+			hoped = time.Now()
+		case time.Since(hoped) <= patience && !f.entry.Key.ByAddress():
+			continue
+		case r.holding.published: // Its keepers are away, and room would not help.
+			pause = keeperPause
+		default:
+			_ = f.endSearch(nil, r.noSource(f.entry, unstorable))
+			return
+		}
+		r.request.Waiting(fmt.Sprintf("%s: this machine cannot store it, and %v", f.entry.Path, err))
 	}
+}
+
+// noSource is the error for a file that no machine has, and that this one cannot store.
+func (r *Release) noSource(e source.Entry, unstorable error) error {
+	if !r.request.Listing.Locate(e).HasOrigin() && !e.Key.ByAddress() {
+		return errcode.New(errcode.Unavailable, "%s has no origin, and no machine that answers has it; publish or add it again", e.Path)
+	}
+	return fmt.Errorf("%w; nor can %s be streamed from another machine, so pull it on one that has room", unstorable, e.Path)
 }

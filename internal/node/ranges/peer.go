@@ -151,14 +151,19 @@ func (s *Service) call(ctx context.Context, p *peer, patience time.Duration, q q
 
 // send gives a call its ID, and sends its question. The caller holds the lock.
 func (s *Service) send(p *peer, c *openCall, q question) *openCall {
-	if c.lane.link == nil {
-		c.lane.link = s.cfg.Dial(p.addr, p.site)
-	}
 	s.lastID = max(s.lastID+1, 1)
 	c.id, c.replies = s.lastID, make(chan reply, 1)
 	p.calls[c.id] = c
-	c.lane.link.Send(q(c.id))
+	s.linkOf(p, c.lane).Send(q(c.id))
 	return c
+}
+
+// linkOf returns a lane's link, which may be new. The caller holds the lock.
+func (s *Service) linkOf(p *peer, l *lane) wire.Link {
+	if l.link == nil {
+		l.link = s.cfg.Dial(p.addr, p.site)
+	}
+	return l.link
 }
 
 // watch looks for signs of life from a peer, on behalf of one call.

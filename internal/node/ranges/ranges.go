@@ -8,7 +8,7 @@
 // Readers of blocks pass nothing on to each other, so demand.go says when the whole file should be fetched through the swarm instead.
 //
 // A stream reads whole pieces into the machine's window (pieces.go, lanes.go). The machines that stream one release sit in rows (seat.go),
-// and serve each other from their windows (relay.go).
+// and serve each other from their windows (relay.go). They tell the holders which files they are using (uses.go).
 package ranges
 
 import (
@@ -38,6 +38,8 @@ type Config struct {
 	Store *storage.Store
 	// Window has the pieces that streams read.
 	Window *window.Window
+	// Readers is told which stored files are being streamed.
+	Readers *Readers
 	// Dial opens a link to a machine. The site is empty for this one.
 	Dial  func(holder wire.Addr, site string) wire.Link
 	Calls *call.Calls
@@ -70,6 +72,7 @@ type Service struct {
 	searches singleflight.Group
 	relays   *relays
 	seats    seats
+	users    users
 
 	mu     sync.Mutex // guards what follows, and the fields of each peer
 	peers  map[wire.Addr]*peer
@@ -108,11 +111,14 @@ func New(ctx context.Context, cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, ctx: ctx, ahead: semaphore.NewWeighted(maxAhead), hashing: semaphore.NewWeighted(int64(runtime.NumCPU())),
 		crowds: newCrowds(), peers: map[wire.Addr]*peer{}, demands: newDemands(), relays: newRelays(),
-		shuns: map[wire.Addr]shun{}, world: realWorld{cfg.Calls},
+		shuns: map[wire.Addr]shun{}, world: realWorld{cfg.Calls}, users: users{changed: make(chan struct{}, 1)},
 	}
 	s.verified, s.hashed = newLeafCache(s.work), newLeafCache(s.work)
 	loop.Every(ctx, idleLife, s.closeIdle)
 	loop.Every(ctx, window.Life, s.relays.files.DeleteExpired)
+	if cfg.Readers != nil {
+		loop.Every(ctx, useRenewal, cfg.Readers.expire)
+	}
 	return s
 }
 

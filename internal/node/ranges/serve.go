@@ -12,7 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// serve answers a reader. A holder keeps no file open for its readers, so they never stand in the way of an eviction.
+// serve answers a reader. A holder keeps no file open for its readers.
 func (s *Service) serve(link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.LayerRequest:
@@ -35,6 +35,8 @@ func (s *Service) serve(link wire.Link, m wire.Message) {
 		transport.Cancel(link, m.ID)
 	case *wire.Demand:
 		link.Send(&wire.DemandReply{ID: m.ID, Crowded: s.crowds.add(link, m)})
+	case *wire.Streaming:
+		s.cfg.Readers.hear(link.Peer(), m.Keys)
 	case *wire.Complaint:
 		s.check(m.Key, m.Index)
 	}
@@ -57,7 +59,7 @@ func (s *Service) serveSlowly(link wire.Link, id uint32, answer func() (*wire.Ha
 
 func (s *Service) layer(m *wire.LayerRequest) (*wire.Hashes, error) {
 	if m.Starts {
-		starts, err := s.cfg.Store.PeekStarts(m.Key)
+		starts, err := s.starts(m.Key)
 		return &wire.Hashes{ID: m.ID, Hashes: starts}, err
 	}
 	file, err := s.cfg.Store.Excerpt(m.Key)

@@ -43,6 +43,8 @@ type Config struct {
 	Site   string
 	// WANRate limits the traffic to each other site, in bytes a second. Zero means no limit.
 	WANRate int64
+	// Streamed reports whether some machine's stream is using a stored file. It must not block, and may be nil.
+	Streamed func(source.Key) bool
 	// DiskFailed is called when the disk first fails to read a stored file. It must not block.
 	DiskFailed func()
 	Log        *slog.Logger
@@ -70,6 +72,7 @@ func New(cfg Config) *Service {
 	t := &Service{cfg: cfg, loop: &coreLoop{Queue: cfg.Loop.Queue}}
 	bases := coding.NewLibrary(cfg.Store, cfg.Ledger)
 	t.wants = newWants(t.loop, &t.counters, bases)
+	t.wants.streamed = cfg.Streamed
 	t.files = newOpenFiles(t.loop, t.wants, cfg)
 	t.coded = newCodedLinks(bases, t.wants, cfg.Site, cfg.WANRate)
 	t.leases = newLeases(t.loop, t.files, t.wants, &t.counters, cfg.Log)

@@ -31,6 +31,8 @@ type wants struct {
 	reserved map[source.Key]int
 	// claimed reports whether a hold or a reservation of room has a file. It must not block.
 	claimed func(source.Key) bool
+	// streamed is as in Config.
+	streamed func(source.Key) bool
 	// pausedUntil says when each pause that an origin has asked for ends.
 	pausedUntil map[quota]time.Time
 }
@@ -54,10 +56,10 @@ func (w *wants) reserve(files []source.Entry, change int) {
 	}
 }
 
-// use is like core.Node.Use, but also counts files that are reserved, held back or claimed as wanted.
+// use is like core.Node.Use, but also counts files that are reserved, held back or claimed as wanted, and streamed ones as traded.
 func (w *wants) use(key source.Key) (wanted, traded bool) {
 	wanted, traded = w.loop.core.Use(key)
-	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil || w.claimed(key), traded
+	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil || w.claimed(key), traded || w.streamed != nil && w.streamed(key)
 }
 
 func (w *wants) add(x *Want) {

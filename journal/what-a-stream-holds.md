@@ -1,0 +1,28 @@
+# What a stream holds
+
+10 January 2027
+
+**The problem.** Holders did not know of streams, so `--keep` and eviction took files from under them. On its own machine a stream held too much, and could wait for its own room.
+
+## How a holder learns of a stream
+
+| Option | Verdict |
+|---|---|
+| Count a file as used for 20 s after each request | A stream that relays feed asks nothing, nor does one ask the second keeper, or the keeper of a later share. And a small store would wait 20 s for each shard that has been read. |
+| Ask the coordinator for the release's seats | A seat names a release by a sum of its files, outlives its streams by ten minutes, and is lost with the coordinator. |
+| **Each machine sends each holder the list of files in use** | Chosen. A new list replaces the last, so a closed file is free within 50 ms, and a lost message is mended in 2 s. |
+
+A use that lasted as long as the file was open could deadlock two small stores, each waiting for room that the other's stream holds. So an origin's file is not in use behind a file that is being fetched,
+or once the stream has been idle for 20 s. A published file needs no such rule, since eviction already overrules its readers.
+
+## Whose room a waiting file takes
+
+The first idea was to let go of every stored file that had no read under way. But the package reads the headers of later shards early, and such a read would then evict the shard that is half read: a whole shard
+would be fetched for each 64 MiB. So files have turns, in the order in which they became ready, and only later ones make way. The earliest open file then either has a source or gets all of the stream's room.
+
+The stream's later fetches make way too. A delivery asks for its next file at once, and a refused file only twice a second, so the rest of the model would have passed through the store in vain.
+
+Neither rejected design was built; these are arguments from the code.
+
+## Speed
+
