@@ -91,6 +91,14 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [One standing order evicted another's files](one-order-evicted-anothers-files.md)
 - [Reinstalled machines never ended a secession](reinstalls-never-ended-a-secession.md)
 - [A resumed hold forgot its alias](a-resumed-hold-forgot-its-alias.md)
+- [A restart made a stream give up on its holder](a-restart-made-a-stream-impatient.md)
+- [A stream failed on a copy that it could not open](a-stream-failed-on-a-copy-it-could-not-open.md)
+- [A stream waited for room that it held itself](a-stream-waited-for-its-own-room.md)
+- [`--keep` took a step from a stream](keep-took-a-step-from-a-stream.md)
+- [One failed write spoilt a holder for streams](one-failed-write-spoilt-a-holder-for-streams.md)
+- [The open files of streams had no bound](open-files-of-streams-had-no-bound.md)
+- [Streams used up the descriptors](streams-used-up-the-descriptors.md)
+- [The daemon paid for a user's pages](the-daemon-paid-for-a-users-pages.md)
 
 ## Found after 0.2.0
 
