@@ -14,6 +14,7 @@ A copy at another address answers for its voter only if it was made of a stopped
 Counting a copy as an empty disk would have been simpler. But then a site that is moved to new disks, or restored whole, would always need `recover`, and one backup would cost a site its allowance for a power cut.
 
 **What is left.** A snapshot of the filesystem keeps inodes, and a backup from before this release has no mark. For those the promise still covers a minority.
+If every machine of a site is restored, no disk has the later changes, and they are lost. The recorded check shows that in six of its fifteen rollbacks; with all but one or two of four machines restored, it found nothing wrong.
 0.3.0 also outlasted snapshots of all voters, by waiting for every disk after each power cut. So its third test is back with backups in place of snapshots.
 
 **What it costs.** A rename for each write of the table.
