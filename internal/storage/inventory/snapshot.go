@@ -52,6 +52,8 @@ type Release struct {
 	Additions []Addition `json:"-"`
 	// Promised is set once the node's copy of a published or ordered release has been whole, so that others may count on it.
 	Promised bool `json:"-"`
+	// Copy tells apart the node's published or ordered copies. Several may be of one version, each with other files.
+	Copy uint64 `json:"-"`
 	// ByIdentifier is set if it is ordered by its identifier. Such a copy outlasts the addition, tag or origin
 	// that it came from, as a pin does.
 	ByIdentifier bool `json:"-"`
@@ -144,6 +146,8 @@ type Snapshot struct {
 
 	// ofComplete has the files that some complete release lists, under any digest.
 	ofComplete map[source.Key]bool
+	// added has the index of each release that Add has taken in, by its name and version.
+	added map[[2]string]int
 }
 
 // SetFiles replaces the files.
@@ -164,9 +168,13 @@ type Meaning struct {
 
 // Add takes in a release, merging it with an earlier value of the same.
 func (s *Snapshot) Add(r Release) {
-	i := slices.IndexFunc(s.Releases, r.Same)
-	if i < 0 {
+	if s.added == nil {
+		s.added = map[[2]string]int{}
+	}
+	i, merges := s.added[[2]string{r.Name, r.Version}]
+	if !merges {
 		i, s.Releases = len(s.Releases), append(s.Releases, Release{Title: r.Title, Paths: map[source.Key]string{}})
+		s.added[[2]string{r.Name, r.Version}] = i
 	}
 	known := &s.Releases[i]
 	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
