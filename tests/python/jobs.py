@@ -28,6 +28,7 @@ class Jobs(unittest.TestCase):
     def test_a_stream_keeps_the_path_and_the_patterns_of_its_target(self) -> None:
         files = {"fp8/model.safetensors": save(weights(8)), "fp8/config.json": b"{}"}
         files |= {"config.json": b"{}", f"old/{FIRST}": save(weights(4))}
+        files["old/model-00002-of-00002.safetensors"] = save(weights(5))
         kettle.publish_tensors(weights(32), "team/forms@1", files=files).wait()
         load = f'print(dict(kettle.open({STREAM}).tensors())["w"][0])'
         for run, want in {
