@@ -6,6 +6,6 @@ Found by: an independent test of b7b3db12.
 
 **The cause.** The catalog took the files that had roots for those that had been pulled. The listing of a published release or an addition has every root from the start, so no part was noted.
 
-**The fix.** The part is the files that the pull has delivered. It costs nothing.
+**The fix.** The files that a pull has delivered are noted as a part too. My first attempt noted only those, and so lost the identifier of an earlier commit whose files a later one has, which `TestASquashedReleaseCanBeResolvedAgain` showed. It costs nothing.
 
 **Test.** `TestAPartOfAListingThatHasAllItsRootsIsKnownByItsIdentifier`.

@@ -74,12 +74,11 @@ func newRecord(target source.Target, l source.Listing, ids map[string]manifest.H
 			delivered = append(delivered, file.Path)
 		}
 	}
-	if len(delivered) > 0 { // Roots are the weaker sign, since some listings come with them all.
-		sealed = delivered
-	}
 	slices.Sort(r.Awaited)
-	if len(sealed) > 0 && len(sealed) < len(l.Files) {
-		r.Selections = [][]string{sealed}
+	for _, part := range [][]string{sealed, delivered} { // Roots alone do not show a part, since some listings come with them all.
+		if len(part) > 0 && len(part) < len(l.Files) {
+			r.Selections = union(r.Selections, [][]string{part}, maxSelections, slices.Equal)
+		}
 	}
 	if err := r.check(); err != nil {
 		return r, errcode.New(errcode.Invalid, "cannot remember a malformed listing: %v", err)
