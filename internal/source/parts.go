@@ -43,3 +43,42 @@ func (p Parts) Sizes() (sizes []int64) {
 	}
 	return sizes
 }
+
+// UsualPartSizes returns the sizes of part, as upload tools choose them, that cut a file into so many parts. The likeliest come first.
+// The first is part of a key, so docs/reference/manifest.md fixes the order.
+func UsualPartSizes(size int64, parts int) (sizes []int64) {
+	const mib, mb, most = 1 << 20, 1_000_000, 16 // Each may cost a pass over the file.
+	add := func(part int64) {
+		if part > 0 && part < ListedParts && (size+part-1)/part == int64(parts) && len(sizes) < most && !slices.Contains(sizes, part) {
+			sizes = append(sizes, part)
+		}
+	}
+	if parts == 1 {
+		add(size)
+		return sizes
+	}
+	for _, count := range []int64{8, 5, 16, 15, 10, 50, 64, 100, 32, 128, 256, 512, 1024} {
+		add(count * mib)
+	}
+	for _, unit := range []int64{mib, mb} {
+		least := max((size/int64(parts)+unit-1)/unit, 5)
+		for count := range int64(most) {
+			add((least + count) * unit)
+		}
+	}
+	if parts >= 9_999 { // A file that would have too many parts is divided evenly.
+		add((size + 9_999) / 10_000)
+		add(size/10_000 + 1)
+	}
+	return sizes
+}
+
+// WithUsualParts completes the checksum of a file in so many parts, whose sizes its store does not tell. It is zero if no usual size fits.
+func (c Checksum) WithUsualParts(size int64, parts int) Checksum {
+	sizes := UsualPartSizes(size, parts)
+	if len(sizes) == 0 {
+		return Checksum{}
+	}
+	c.PartSize = uint32(sizes[0])
+	return c
+}

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAnObjectInUnevenPartsIsHeldToThoseParts(t *testing.T) {
@@ -109,21 +108,73 @@ func TestAHolderOfUnevenPartsIsNotBlamedForWhatItsStoreSays(t *testing.T) {
 	on := func(n *cluster.Node) cluster.User {
 		return c.Me().With("KETTLE_DATA="+n.Data, "AWS_ENDPOINT_URL="+server.URL, "AWS_EC2_METADATA_DISABLED=true")
 	}
-	var bug error
 	for _, target := range []string{"s3://models/removed", server.URL + "/public/replaced"} {
 		changed.Store(false)
 		on(nodes[0]).Run(0, "kettle", "pull", target, "--to", t.TempDir())
 		changed.Store(true)
-		if got := on(nodes[1]).Start("kettle", "pull", target, "--to", t.TempDir(), "--timeout", "1m")(); got.Code != 0 {
-			if bug = fmt.Errorf("a peer has %s, but: %s", target, got.Stderr); !strings.Contains(got.Stderr, "sizes of the parts") {
-				t.Error(bug)
-			}
-		}
+		on(nodes[1]).Run(0, "kettle", "pull", target, "--to", t.TempDir(), "--timeout", "1m")
 		if status := nodes[1].Status(); strings.Contains(status, "shunned") {
 			t.Fatal(status)
 		}
 		changed.Store(false)
 		on(nodes[1]).Run(0, "kettle", "pull", target, "--to", t.TempDir())
 	}
-	knownissue.Expect(t, bug)
+}
+
+func TestAPresignedObjectInPartsKeepsNoFlippedBit(t *testing.T) {
+	const mib = 1 << 20
+	for name, c := range map[string]struct {
+		sizes []int
+		// reads is how often a sound object may be read.
+		reads int64
+	}{
+		"the likeliest size": {[]int{5 * mib, 5 * mib, mib}, 1},
+		"another usual size": {[]int{6 * mib, 5 * mib}, 1},
+		"one part":           {[]int{3 * mib}, 1},
+		"uneven":             {[]int{5*mib + 1, 5*mib + 7, mib}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site := cluster.New(t, 0)
+			var content, sums []byte
+			for i, size := range c.sizes {
+				part := bytes.Repeat([]byte{byte(i)}, size)
+				sum := md5.Sum(part)
+				content, sums = append(content, part...), append(sums, sum[:]...)
+			}
+			var flip atomic.Bool
+			var asked atomic.Int64
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), len(c.sizes)))
+				w.Header().Set("X-Amz-Request-Id", "1")
+				var first, last int64
+				_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+				sent := content
+				if first == 0 && last > 1000 && flip.Swap(false) {
+					sent = bytes.Clone(content)
+					sent[1000]++
+				}
+				if first == 0 && last > 0 {
+					asked.Add(1)
+				}
+				http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(sent))
+			}))
+			defer server.Close()
+			nodes := site.Serve(2)
+			pull := func(n *cluster.Node, object string) {
+				url := server.URL + "/models/" + object + "?X-Amz-Credential=me&X-Amz-Signature=right"
+				if got, err := os.ReadFile(n.Run(0, "kettle", "pull", "--data", n.Data, url, "--to", t.TempDir()).Stdout); !bytes.Equal(got, content) {
+					t.Errorf("%s has other bytes (%v)", object, err)
+				}
+			}
+			pull(nodes[0], "sound")
+			pull(nodes[1], "sound")
+			nodes[0].Restart()
+			if pull(nodes[0], "sound"); asked.Load() > c.reads {
+				t.Errorf("its start was read %d times", asked.Load())
+			}
+			flip.Store(true)
+			pull(nodes[0], "flipped")
+			pull(nodes[1], "flipped")
+		})
+	}
 }

@@ -99,6 +99,11 @@ func (a *audit) search(ctx context.Context) error {
 			break
 		}
 	}
+	if !a.differed && a.job.Key.InParts() { // The store may withhold the sizes of parts that are uneven.
+		if _, err := a.job.File.Seal(storage.ReadTwice(ctx)); !errors.Is(err, storage.ErrDigest) {
+			return err
+		}
+	}
 	if !a.differed && a.job.Location.ChecksumIsETag() {
 		why := errcode.New(errcode.Corrupt, "%s cannot be checked: two reads gave the same bytes, but its ETag is not their MD5. "+
 			"Either a proxy damages every read, or the store's ETags are not MD5s, as with MinIO's --no-compat and files written behind a gateway; "+

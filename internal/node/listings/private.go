@@ -3,7 +3,6 @@ package listings
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -146,13 +145,7 @@ func (p *Permit) needsNoSecret(ctx context.Context, loc source.Location) bool {
 		return false
 	}
 	loc.Confined = p.question.Target.Confined
-	body, err := p.service.cfg.Origin.Open(ctx, loc, "", loc.Key.Size-1, 1)
-	if err != nil {
-		return errcode.Is(err, errcode.Unranged) // It has begun to send the whole file.
-	}
-	defer body.Close()
-	_, err = io.ReadFull(body, make([]byte, 1))
-	return err == nil
+	return p.service.readFirstByte(ctx, loc, "") == nil
 }
 
 // served returns the pieces that the permit's own repository has served, given the source of each.

@@ -1,6 +1,7 @@
 package listings
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -49,6 +50,9 @@ func newSamples() *ttlcache.Cache[sample, struct{}] {
 // lookUpAtOrigin asks the origin what a target holds now. Every lookup that this node makes goes through it.
 func (s *Service) lookUpAtOrigin(ctx context.Context, target source.Target, token string, known *source.Listing) (source.Listing, error) {
 	l, err := s.cfg.Origin.Lookup(ctx, target, token, known)
+	if err == nil && l.Origin() == source.RegistryOrigin && !l.Private && s.gate.ledger.Standing(ledger.Everyone(target)).Refused {
+		return l, s.proveOpen(ctx, l, target.Confined)
+	}
 	knownByHistory := l.Origin() == source.HubOrigin && l.Private && l.Realm == ""
 	if err != nil || !knownByHistory {
 		return l, err
@@ -71,6 +75,16 @@ func (s *Service) lookUpAtOrigin(ctx context.Context, target source.Target, toke
 		l.Realm = source.UnprovenRealm(token)
 	}
 	return l, nil
+}
+
+// proveOpen returns nil if a registry gives a byte of an artifact to a caller with no login. The lookup may have taken only a HEAD,
+// which is too little to take back the word that the name is private.
+func (s *Service) proveOpen(ctx context.Context, l source.Listing, confined bool) error {
+	largest := l.Locate(slices.MaxFunc(l.Files, func(a, b source.Entry) int { return cmp.Compare(a.Key.Size, b.Key.Size) }))
+	if largest.Confined = confined; largest.Key.Size == 0 {
+		return nil
+	}
+	return s.readFirstByte(ctx, largest, "")
 }
 
 // isKnownReader reports whether some node has a grant for a credential and a commit that has not ended.
@@ -122,7 +136,7 @@ func (s *Service) readFirstByte(ctx context.Context, loc source.Location, token 
 	case errcode.Is(err, errcode.Unranged): // The hub has begun to send the whole file.
 		return nil
 	case errors.Is(err, context.DeadlineExceeded):
-		return errcode.New(errcode.Unavailable, "the hub lists %s in %s, but has not served its first byte", loc.Path, loc.Repo)
+		return errcode.New(errcode.Unavailable, "the origin lists %s, but has not served its first byte", loc.Path)
 	}
 	return err
 }

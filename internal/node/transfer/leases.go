@@ -57,7 +57,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 		// A helper sends no token, not even its own callers'.
 		x = NewWant(Request{Location: helperLocation(lease.Source), Source: lease.Source.From})
 	}
-	ctx, cancel := context.WithCancel(storage.WithPartSizes(sl.ctx, l.openFiles.partSizes(lease.Key, false)))
+	ctx, cancel := context.WithCancel(storage.WithPartSizes(sl.ctx, l.openFiles.partSizes(lease.Key)))
 	l.running[lease.ID] = runningLease{lease, sl, x, cancel}
 	hasOrigin := x != nil && x.hasOrigin()
 	if hasOrigin {

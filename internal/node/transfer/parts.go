@@ -13,15 +13,11 @@ import (
 // maxPartsPause bounds the pause before an origin that has failed is asked again about a file's parts.
 const maxPartsPause = 5 * time.Second
 
-// partSizes is askPartSizes for a check. If they cannot be had, the file is doubted, since it may be damaged, and a peer or an
-// audit can mend it. But once it equals a sealed peer's, to doubt it would blame that peer, so the check fails with the reason.
-func (s *openFiles) partSizes(key source.Key, adopted bool) storage.PartSizes {
+// partSizes is askPartSizes for a check. If they cannot be had, the check goes on without them.
+func (s *openFiles) partSizes(key source.Key) storage.PartSizes {
 	return func(ctx context.Context) ([]int64, error) {
-		sizes, err := s.askPartSizes(ctx, key)
-		if err != nil && !adopted {
-			return nil, ctx.Err()
-		}
-		return sizes, err
+		sizes, _ := s.askPartSizes(ctx, key)
+		return sizes, ctx.Err()
 	}
 }
 
@@ -31,8 +27,7 @@ func (s *openFiles) askPartSizes(ctx context.Context, key source.Key) ([]int64, 
 	for pause := 100 * time.Millisecond; ; pause = min(2*pause, maxPartsPause) {
 		location, token := s.asker(ctx, key)
 		if !location.HasOrigin() {
-			return nil, errcode.New(errcode.Invalid, "the file can be checked only with the sizes of its parts, "+
-				"and this pull may not ask its store for them; pull it by its address")
+			return nil, nil
 		}
 		sizes, err := s.origin.PartSizes(ctx, location, token)
 		why := errcode.From(err)

@@ -17,9 +17,13 @@ func (s *openFiles) Seal(key source.Key) { s.startSeal(key, true) }
 
 func (s *openFiles) startSeal(key source.Key, mayExtend bool) {
 	asked, size := s.wants.lastAsked(key), s.releaseSize(key)
-	parts := s.partSizes(key, s.slots[key] != nil && s.slots[key].adopted)
+	adopted := s.slots[key] != nil && s.slots[key].adopted
 	s.operate(key, func(sl *slot) func() {
-		return s.seal(storage.WithPartSizes(storage.InRelease(sl.ctx, size), parts), sl, asked, mayExtend)
+		ctx := storage.WithPartSizes(storage.InRelease(sl.ctx, size), s.partSizes(key))
+		if adopted {
+			ctx = storage.ReadTwice(ctx)
+		}
+		return s.seal(ctx, sl, asked, mayExtend)
 	})
 }
 

@@ -56,8 +56,8 @@ func (ask AskPart) size(ctx context.Context, part, parts int) (int64, error) {
 	return size, err
 }
 
-// Complete gives a result of [Checksum] its size of a part. The file's key must be its URL key. The checksum is zero if the store
-// does not tell the sizes. Common tools make all parts but the last of one size, so the first and the last are asked about.
+// Complete gives a result of [Checksum] its size of a part. The file's key must be its URL key. If the store does not tell
+// the sizes, they are guessed. Common tools make all parts but the last of one size, so the first and the last are asked about.
 // If those two show that the parts are uneven, Complete asks about every part, and returns the list.
 func (c *Client) Complete(ctx context.Context, ask AskPart, sum source.Checksum, parts int, file source.Entry,
 ) (_ source.Checksum, _ source.Parts, err error) {
@@ -73,7 +73,9 @@ func (c *Client) Complete(ctx context.Context, ask AskPart, sum source.Checksum,
 	if parts > 1 && first > 0 {
 		last, err = ask.size(ctx, parts, parts)
 	}
-	if first <= 0 || last <= 0 {
+	if first <= 0 && parts > 1 && err == nil {
+		return sum.WithUsualParts(size, parts), "", nil
+	} else if first <= 0 || last <= 0 {
 		return source.Checksum{}, "", err
 	}
 	if last <= first && first < source.ListedParts && first*int64(parts-1)+last == size {

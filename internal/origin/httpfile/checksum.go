@@ -23,7 +23,7 @@ func (c *Client) checksum(ctx context.Context, r httpclient.Request, resp *http.
 		}
 	}
 	if parts > 0 && r.Presigned { // Its signature allows no question about a part.
-		return source.Checksum{}, "", nil
+		return sum.WithUsualParts(file.Key.Size, parts), "", nil
 	}
 	return c.http.Complete(ctx, c.partsAt(r, resp), sum, parts, file)
 }
@@ -49,10 +49,10 @@ func (c *Client) askAgain(ctx context.Context, r httpclient.Request) (*http.Resp
 	return resp, nil
 }
 
-// PartSizes is [httpclient.AskPart.Sizes] for a file whose checksum is of parts.
+// PartSizes is [httpclient.AskPart.Sizes] for a file whose checksum is of parts. A presigned URL has none.
 func (c *Client) PartSizes(ctx context.Context, loc source.Location, token string) ([]int64, error) {
 	r, err := newRequest(loc.URL, token, loc.Confined)
-	if err != nil {
+	if err != nil || r.Presigned {
 		return nil, err
 	}
 	r.Range = httpclient.FirstByte
