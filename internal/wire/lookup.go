@@ -43,6 +43,7 @@ const (
 	// FindOwners asks to whom a private file belongs. Its answer is an Ownership.
 	FindOwners
 	// FindReader asks whether the question's token has ever been granted the scope in Owner. If so, the answer's Ownership has Key.
+	// With no Owner, its Sources are the repositories for which the token has a grant.
 	FindReader
 )
 

@@ -76,6 +76,26 @@ func TestSeeingAManifestIsNotAccess(t *testing.T) {
 	g.pull(g.Me(), n, "oci://"+host+"/lab/gated")(denied, nil)
 }
 
+func TestAHEADDoesNotMakeAPrivateArtifactPublic(t *testing.T) {
+	g, want := start(t), files{"file": random(mib)}
+	gated := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if user, _, _ := r.BasicAuth(); user != "ann" && strings.Contains(r.URL.Path, "/blobs/") && r.Method == http.MethodGet {
+			w.Header().Set("WWW-Authenticate", `Basic realm="gated"`)
+			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		serveOneFile(w, r, digestOf(want["file"]), want["file"])
+	}))
+	defer gated.Close()
+	n, ann, host := g.Serve(1)[0], g.Me(), gated.Listener.Addr().String()
+	g.oras(ann, "login", host, "--username", "ann", "--password", "s3cret")
+	g.pull(ann, n, "oci://"+host+"/lab/gated")(0, want)
+	g.pull(g.Me(), n, "oci://"+host+"/lab/gated")(denied, nil)
+	if shown := n.Run(0, "kettle", "ls", "--data", n.Data).Stdout; !strings.Contains(shown, "private") {
+		t.Errorf("it is no longer private:\n%s", shown)
+	}
+}
+
 func TestLoginsAreFoundAsDockerFindsThem(t *testing.T) {
 	g, want := start(t), model(mib)
 	g.push("lab/secret:v1", want)

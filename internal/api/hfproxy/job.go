@@ -156,6 +156,9 @@ func (j *Job) route(x *exchange, p place) error {
 	if refs && ofRepo != nil {
 		return x.serveHeldRefs(p, ofRepo)
 	}
+	if j.daemon != nil && x.Mirror != j.daemon && !outers && mayChange(x.r) && j.usersEndpointIsDaemon(x.r.Context()) {
+		x.Mirror = j.daemon
+	}
 	if x.Mirror != j.daemon && !outers {
 		if err := j.check(x.r.Context(), x.r.URL.RequestURI()); errcode.Is(err, errcode.Invalid) && j.daemon != nil {
 			x.Mirror = j.daemon

@@ -3,9 +3,11 @@ package hfproxy
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -76,5 +78,33 @@ func TestAJobWithNoHomeStillResumes(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", "/dev/null")
 	if got, body := getInJob(t, strings.Repeat("a", 40), "the job's", "bytes=10-"); got != http.StatusPartialContent {
 		t.Errorf("got %d, %s", got, body)
+	}
+}
+
+func TestAJobMayWriteThoughItsUserHasSetTheDaemonsEndpoint(t *testing.T) {
+	w := newWorld(t)
+	w.mirror.writesFrom = nil
+	w.routes.HandleFunc("POST /api/models/org/results/commit/main", func(http.ResponseWriter, *http.Request) {})
+	socket := filepath.Join(t.TempDir(), "s")
+	listener, err := net.Listen("unix", socket)
+	w.must(err)
+	forJobs := &httptest.Server{Listener: listener, Config: &http.Server{Handler: w.mirror}}
+	forJobs.Start()
+	defer forJobs.Close()
+	another := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			w.WriteHeader(http.StatusAccepted)
+		}
+		_, _ = io.WriteString(w, "another")
+	}))
+	defer another.Close()
+	for users, want := range map[string]int{w.url: http.StatusOK, another.URL: http.StatusAccepted} {
+		dial := func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", socket) }
+		job, err := NewJob(nil, w.front.URL, dial, users, func(context.Context, string) error { return nil })
+		w.must(err)
+		got := httptest.NewRecorder()
+		if job.ServeHTTP(got, httptest.NewRequest(http.MethodPost, "/api/models/org/results/commit/main", nil)); got.Code != want {
+			t.Errorf("with HF_ENDPOINT=%s: got %d, %s", users, got.Code, got.Body)
+		}
 	}
 }

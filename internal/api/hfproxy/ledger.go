@@ -46,9 +46,14 @@ type sending struct {
 	Begins, Exempt bool
 	// Resumes is set if the client asks for all the rest of the file, from past its start.
 	Resumes bool `json:",omitzero"`
+	// caller is the bit that stands for whoever asks.
+	caller callers
 	// Listed is set if Begins rests on a listing of the version, and is that listing's Named.
 	Listed time.Time `json:",omitzero"`
 }
+
+// callers is a set of users and machines. Several may share one bit, and then count as one.
+type callers uint64
 
 // commonName marks a name, so that it cannot be passed off as a Name or an Alias.
 func commonName(name manifest.Hash) manifest.Hash {
@@ -63,6 +68,9 @@ type sent struct {
 	At      time.Time     `json:"at"`
 	// Changed is when this version took the place of another that had been sent, or zero. It is never after At.
 	Changed time.Time `json:"changed,omitzero"`
+	// Readers have been sent this version. Behind were sent an earlier one, and have not begun this one.
+	Readers callers `json:"readers,omitzero"`
+	Behind  callers `json:"behind,omitzero"`
 }
 
 func (s sent) recent() bool { return time.Since(s.At) < sentMemory+sentRenewal }
@@ -137,6 +145,9 @@ func (l *ledger) decide(s sending, changes map[manifest.Hash]sent) bool {
 	if olderWasSent && (!s.Begins || !s.Listed.IsZero() && s.Listed.Before(last.Named)) {
 		return s.Exempt
 	}
+	if last.Behind&s.caller != 0 && !s.Begins && time.Since(changed) < sentMemory {
+		return s.Exempt
+	}
 	l.record(s.Name, s, changed, changes)
 	for _, name := range []manifest.Hash{s.Alias, s.Common} {
 		if !name.IsZero() {
@@ -163,8 +174,16 @@ func (l *ledger) record(name manifest.Hash, s sending, changed time.Time, change
 	} else if last.Changed.After(changed) {
 		changed = last.Changed
 	}
-	l.last.Set(name, sent{s.Version, s.Named, now, changed}, ttlcache.NoTTL)
-	if last.Version != s.Version || !changed.Equal(last.Changed) || last.At.Before(now.Truncate(sentRenewal)) {
+	next := sent{s.Version, s.Named, now, changed, last.Readers | s.caller, last.Behind &^ s.caller}
+	if last.Version != s.Version {
+		next.Readers, next.Behind = s.caller, (last.Behind|last.Readers)&^s.caller
+	}
+	if time.Since(changed) >= sentMemory {
+		next.Behind = 0
+	}
+	l.last.Set(name, next, ttlcache.NoTTL)
+	if last.Version != s.Version || !changed.Equal(last.Changed) || last.At.Before(now.Truncate(sentRenewal)) ||
+		next.Readers != last.Readers || next.Behind != last.Behind {
 		changes[name] = l.lastSent(name)
 	}
 }

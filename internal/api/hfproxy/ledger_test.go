@@ -2,6 +2,7 @@ package hfproxy
 
 import (
 	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func begin(name, version byte) sending {
@@ -102,5 +104,44 @@ func TestALedgerThatAnyoneCanWriteToIsBounded(t *testing.T) {
 		if s.Version[0], s.Begins = 2, false; l.last.Len() > maxSent || l.admit(t.Context(), s) {
 			t.Errorf("it has %d names, or lacks the latest", l.last.Len())
 		}
+	})
+}
+
+func by(caller callers, s sending) sending {
+	s.caller = caller
+	return s
+}
+
+func TestAnotherCallersStartFreesNoClosedRange(t *testing.T) {
+	inBubble(t, func(t *testing.T, _ string, open func() *ledger) {
+		const ann, bob, newcomer = 1, 2, 4
+		l := open()
+		for _, s := range []sending{by(ann, begin(1, 1)), by(bob, begin(1, 2)), by(bob, begin(1, 3))} {
+			l.admit(t.Context(), s)
+			time.Sleep(time.Minute)
+		}
+		l = open()
+		for caller, want := range map[callers]bool{ann: false, bob: true, newcomer: true} {
+			if l.admit(t.Context(), by(caller, resume(1, 3))) != want {
+				t.Errorf("caller %d should be admitted: %t", caller, want)
+			}
+		}
+		if l.admit(t.Context(), by(ann, begin(1, 3))); !l.admit(t.Context(), by(ann, resume(1, 3))) {
+			t.Error("a caller's own start does not free its ranges")
+		}
+	})
+}
+
+// A reader of Parquet that has just begun the new version sends the very same requests.
+func TestACallersSecondDownloadFreesNoClosedRangeOfItsFirst(t *testing.T) {
+	inBubble(t, func(t *testing.T, _ string, open func() *ledger) {
+		l := open()
+		l.admit(t.Context(), by(1, begin(1, 1)))
+		l.admit(t.Context(), by(1, begin(1, 2)))
+		var bug error
+		if l.admit(t.Context(), by(1, resume(1, 2))) {
+			bug = errors.New("the first download would be joined to the second version")
+		}
+		knownissue.Expect(t, bug)
 	})
 }

@@ -8,6 +8,8 @@ package hfproxy
 
 import (
 	"context"
+	"crypto/rand"
+	"io"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -55,6 +57,8 @@ type Mirror struct {
 	earlier map[string]convert.Served
 	// heldDigests has the SHA-256 that a job has worked out for each of its files, by key.
 	heldDigests sync.Map
+	// instance is what it answers at instancePath.
+	instance string
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -88,7 +92,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory), leads: newNameBook(), logged: newLogged(),
 	}
 	m.earlier, _ = convert.ServedFile(cfg.Data).Load() // There is usually none.
-	m.resumes = newResumes(m.ledger.admit)
+	m.resumes, m.instance = newResumes(m.ledger.admit), rand.Text()
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())
 	m.listings = newShares[question, answer](ctx, &m.workers)
@@ -118,13 +122,16 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (x *exchange) route(parts []string) error {
 	p := parsePlace(parts)
 	switch {
+	case x.r.URL.Path == instancePath:
+		_, _ = io.WriteString(x.w, x.instance) // The caller may have gone.
+		return nil
 	case p.asksListing(x.r.Method):
 		return x.serveAPI(p)
 	case p.api && p.verb == "xet-read-token":
 		return errNoXet
 	case x.postsQuestion(p, parts):
 		return x.relay(p)
-	case !reads(x.r.Method) || slices.Contains(parts, "xet-write-token"):
+	case mayChange(x.r):
 		return x.relayWrite(p)
 	case len(parts) > 1 && parts[0] == "webseed" && isHash(parts[1]):
 		return x.serveWebseed(parts[1], parts[2:])

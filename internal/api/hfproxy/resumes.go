@@ -16,6 +16,7 @@ import (
 
 	"github.com/jellydator/ttlcache/v3"
 
+	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
@@ -28,7 +29,8 @@ import (
 //
 //   - It is open-ended, as theirs are, and this machine has sent another version by that branch within a week, or has gone on
 //     to this version within a week. One client's start says nothing about another client's part, so no request lifts that.
-//   - This machine has sent an older version by that branch within a week, and has not since sent the new version's start.
+//   - This machine has sent an older version by that branch within a week, and has not since sent the new version's start:
+//     to anybody, or to this user or machine if that was sent the older one.
 //     Listing the new version by the branch counts as its start, unless the branch had the sent version after that.
 //     HfFileSystem lists a file and then reads its footer first, by a closed range.
 //
@@ -71,8 +73,13 @@ func versionOf(repo, path, blob string) manifest.Hash {
 	return sha256.Sum256(fmt.Appendf(nil, "%q %q %s", strings.ToLower(repo), path, blob))
 }
 
-func onBranch(revision string, version manifest.Hash) manifest.Hash {
-	return sha256.Sum256(append(version[:], source.ShortRevision(revision)...))
+func onBranch(revision string, version manifest.Hash, caller callers) manifest.Hash {
+	return sha256.Sum256(fmt.Appendf(version[:], "%x %s", caller, source.ShortRevision(revision)))
+}
+
+// callerOf returns the bit of the user or the machine that has made a request.
+func callerOf(r *http.Request) callers {
+	return 1 << (sha256.Sum256([]byte(api.NameCaller(r.Context())))[0] % 64)
 }
 
 // noteListed records the files of an answer to tree or paths-info.
@@ -81,12 +88,13 @@ func (x *exchange) noteListed(p place, listing source.Listing, items []item) {
 	if source.IsCommit(revision) {
 		return
 	}
+	caller := callerOf(x.r)
 	for _, it := range items {
 		blob := cmp.Or(it.XetHash, it.OID)
 		if it.LFS != nil {
 			blob = cmp.Or(it.LFS.OID, blob)
 		}
-		x.resumes.listed.Set(onBranch(revision, versionOf(listing.Repo, it.Path, blob)), listing.Taken, ttlcache.DefaultTTL)
+		x.resumes.listed.Set(onBranch(revision, versionOf(listing.Repo, it.Path, blob), caller), listing.Taken, ttlcache.DefaultTTL)
 	}
 }
 
@@ -107,7 +115,7 @@ func (t *transfer) sending() sending {
 		return sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", strings.ToLower(t.listing.Repo), branch, t.entry.Path, secret))
 	}
 	s := sending{Name: name(""), Version: t.version(), Named: t.listing.Taken, Exempt: namesVersion(t.r, etagOf(t.entry))}
-	s.Resumes = t.span.open && t.span.start > 0
+	s.Resumes, s.caller = t.span.open && t.span.start > 0, callerOf(t.r)
 	if earlier, found := t.earlier[convert.ServedName(t.target, t.entry.Path)]; found && earlier.Key != t.entry.Key.String() {
 		s.earlier.At = earlier.At.Add(24 * time.Hour) // It was dated once a day.
 	}
@@ -139,7 +147,7 @@ func (t *transfer) admitAhead() error {
 	t.resumes.admit(t.r.Context(), s) // This records it unless an older version was sent.
 	s.Begins = true
 	starts, _ := t.resumes.starting.GetOrSet(s.Version, &sync.Map{})
-	starts.Value().Store(s.Name, s)
+	starts.Value().Store([2]any{s.Name, s.caller}, s)
 	return nil
 }
 
@@ -159,7 +167,7 @@ func (t *transfer) noteStart() {
 func (t *transfer) admit() error {
 	s := t.sending()
 	s.Begins = t.span.start == 0
-	if listed := t.resumes.listed.Get(onBranch(t.target.Revision, s.Version)); listed != nil && !s.Begins {
+	if listed := t.resumes.listed.Get(onBranch(t.target.Revision, s.Version, s.caller)); listed != nil && !s.Begins {
 		s.Begins, s.Listed = true, listed.Value()
 	}
 	if t.resumes.admit(t.r.Context(), s) {
@@ -173,7 +181,7 @@ func (t *transfer) admit() error {
 // ServeResumes lets jobs use the daemon's ledger, since a download may be resumed at any endpoint of the machine.
 func (m *Mirror) ServeResumes(w http.ResponseWriter, r *http.Request) {
 	const longest = 1 << 10
-	s := sending{hearsay: true}
+	s := sending{hearsay: true, caller: callerOf(r)}
 	if json.NewDecoder(io.LimitReader(r.Body, longest)).Decode(&s) != nil || s.Name == commonName(s.Name) || s.Alias == commonName(s.Alias) {
 		w.WriteHeader(http.StatusBadRequest)
 	} else if !m.resumes.admit(r.Context(), s) {

@@ -53,6 +53,7 @@ func (s *Service) lookUpAtOrigin(ctx context.Context, target source.Target, toke
 	if err == nil && l.Origin() == source.RegistryOrigin && !l.Private && s.gate.ledger.Standing(ledger.Everyone(target)).Refused {
 		return l, s.proveOpen(ctx, l, target.Confined)
 	}
+	s.recheckGrants(ctx, target, token, err)
 	knownByHistory := l.Origin() == source.HubOrigin && l.Private && l.Realm == ""
 	if err != nil || !knownByHistory {
 		return l, err
@@ -101,6 +102,9 @@ func (s *Service) isKnownReader(ctx context.Context, l source.Listing, credentia
 
 // reader answers wire.FindReader. A grant that has ended proves nothing, since it may be older than the reading of first bytes.
 func (g *gate) reader(q wire.Question) *wire.Ownership {
+	if q.Owner == (source.Owner{}) {
+		return &wire.Ownership{Sources: g.granted(q)}
+	}
 	if at, _ := g.standing(ledger.Caller(q.Target, q.Credential)).Granted(q.Owner); !at.IsZero() {
 		return &wire.Ownership{Owned: []source.Key{q.Key}}
 	}
