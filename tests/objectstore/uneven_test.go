@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAnObjectInUnevenPartsIsHeldToThoseParts(t *testing.T) {
@@ -122,59 +123,67 @@ func TestAHolderOfUnevenPartsIsNotBlamedForWhatItsStoreSays(t *testing.T) {
 }
 
 func TestAPresignedObjectInPartsKeepsNoFlippedBit(t *testing.T) {
-	const mib = 1 << 20
-	for name, c := range map[string]struct {
-		sizes []int
-		// reads is how often a sound object may be read.
-		reads int64
-	}{
-		"the likeliest size": {[]int{5 * mib, 5 * mib, mib}, 1},
-		"another usual size": {[]int{6 * mib, 5 * mib}, 1},
-		"one part":           {[]int{3 * mib}, 1},
-		"uneven":             {[]int{5*mib + 1, 5*mib + 7, mib}, 2},
+	for name, sizes := range map[string][]int{
+		"the likeliest size": {5 << 20, 5 << 20, 1 << 20}, "another usual size": {6 << 20, 5 << 20}, "one part": {3 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
-			site := cluster.New(t, 0)
-			var content, sums []byte
-			for i, size := range c.sizes {
-				part := bytes.Repeat([]byte{byte(i)}, size)
-				sum := md5.Sum(part)
-				content, sums = append(content, part...), append(sums, sum[:]...)
+			if reads := pullPresigned(t, sizes...); reads > 1 {
+				t.Errorf("a sound object was read %d times", reads)
 			}
-			var flip atomic.Bool
-			var asked atomic.Int64
-			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), len(c.sizes)))
-				w.Header().Set("X-Amz-Request-Id", "1")
-				var first, last int64
-				_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
-				sent := content
-				if first == 0 && last > 1000 && flip.Swap(false) {
-					sent = bytes.Clone(content)
-					sent[1000]++
-				}
-				if first == 0 && last > 0 {
-					asked.Add(1)
-				}
-				http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(sent))
-			}))
-			defer server.Close()
-			nodes := site.Serve(2)
-			pull := func(n *cluster.Node, object string) {
-				url := server.URL + "/models/" + object + "?X-Amz-Credential=me&X-Amz-Signature=right"
-				if got, err := os.ReadFile(n.Run(0, "kettle", "pull", "--data", n.Data, url, "--to", t.TempDir()).Stdout); !bytes.Equal(got, content) {
-					t.Errorf("%s has other bytes (%v)", object, err)
-				}
-			}
-			pull(nodes[0], "sound")
-			pull(nodes[1], "sound")
-			nodes[0].Restart()
-			if pull(nodes[0], "sound"); asked.Load() > c.reads {
-				t.Errorf("its start was read %d times", asked.Load())
-			}
-			flip.Store(true)
-			pull(nodes[0], "flipped")
-			pull(nodes[1], "flipped")
 		})
 	}
+}
+
+func TestAPresignedObjectInUnevenPartsCostsOneCopy(t *testing.T) {
+	var bug error
+	if reads := pullPresigned(t, 5<<20+1, 5<<20+7, 1<<20); reads > 1 {
+		bug = fmt.Errorf("a sound object was read %d times", reads)
+	}
+	knownissue.Expect(t, bug)
+}
+
+// pullPresigned pulls a sound object on two machines and after a restart, and returns how often that has read its start. It then pulls
+// one whose first read has a wrong byte.
+func pullPresigned(t *testing.T, sizes ...int) (reads int64) {
+	site := cluster.New(t, 0)
+	var content, sums []byte
+	for i, size := range sizes {
+		part := bytes.Repeat([]byte{byte(i)}, size)
+		sum := md5.Sum(part)
+		content, sums = append(content, part...), append(sums, sum[:]...)
+	}
+	var flip atomic.Bool
+	var asked atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), len(sizes)))
+		w.Header().Set("X-Amz-Request-Id", "1")
+		var first, last int64
+		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+		sent := content
+		if first == 0 && last > 1000 && flip.Swap(false) {
+			sent = bytes.Clone(content)
+			sent[1000]++
+		}
+		if first == 0 && last > 0 {
+			asked.Add(1)
+		}
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(sent))
+	}))
+	defer server.Close()
+	nodes := site.Serve(2)
+	pull := func(n *cluster.Node, object string) {
+		url := server.URL + "/models/" + object + "?X-Amz-Credential=me&X-Amz-Signature=right"
+		if got, err := os.ReadFile(n.Run(0, "kettle", "pull", "--data", n.Data, url, "--to", t.TempDir()).Stdout); !bytes.Equal(got, content) {
+			t.Errorf("%s has other bytes (%v)", object, err)
+		}
+	}
+	pull(nodes[0], "sound")
+	pull(nodes[1], "sound")
+	nodes[0].Restart()
+	pull(nodes[0], "sound")
+	reads = asked.Load()
+	flip.Store(true)
+	pull(nodes[0], "flipped")
+	pull(nodes[1], "flipped")
+	return reads
 }

@@ -68,6 +68,7 @@ type Mirror struct {
 type timing struct {
 	heartbeat time.Duration // between signs of life to a client that waits
 	lookup    time.Duration // before a lookup is given up
+	missing   time.Duration // for which the hub may lack a file that it lists
 	earlyRate float64       // from which a file is sent as it arrives
 	hop       time.Duration // before a client that waits is told to ask again
 	branch    time.Duration // for which a branch is taken not to have moved
@@ -80,7 +81,7 @@ type timing struct {
 // Python gives up after 10 s of silence, and Node after 300 s without a final answer.
 var usualTiming = timing{
 	heartbeat: 3 * time.Second, lookup: 30 * time.Second, hop: 4 * time.Minute, branch: 5 * time.Second, earlyRate: earlyRate,
-	detail: 5 * time.Second, report: 2 * time.Second, drain: 5 * time.Second, nextRange: linger,
+	detail: 5 * time.Second, report: 2 * time.Second, drain: 5 * time.Second, nextRange: linger, missing: 30 * time.Second,
 }
 
 // New returns a mirror of a node's hub.

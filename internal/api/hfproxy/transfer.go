@@ -139,14 +139,9 @@ func (t *transfer) fromHolders(deadline <-chan time.Time, must bool) error {
 
 // borrow returns a handle to the file, which the requests of one token share.
 func (t *transfer) borrow(sources files.Sources) (_ *share[*files.File], leave func(linger time.Duration)) {
-	n, entry, request := t.node, t.entry, files.Request{Target: t.target, Listing: t.listing, Token: t.token(), Sources: sources}
+	m, entry, request := t.Mirror, t.entry, files.Request{Target: t.target, Listing: t.listing, Token: t.token(), Sources: sources}
 	return t.loans.joinAs(api.Caller(t.r.Context()), loanName{t.listing.Locate(entry), request.Token, sources},
-		func(ctx context.Context, offer func(*files.File)) error {
-			return n.Lend(ctx, request, entry, func(allowed context.Context, file *files.File) {
-				offer(file)
-				<-allowed.Done()
-			})
-		})
+		func(ctx context.Context, offer func(*files.File)) error { return m.lend(ctx, request, entry, offer) })
 }
 
 // awaitPart waits for the next bytes. Once the response has begun, it has the usual time to finish if the node stops.

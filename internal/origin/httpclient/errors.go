@@ -148,6 +148,9 @@ func (r Request) Refused(resp *http.Response) *errcode.Error {
 	return err
 }
 
+// NoSuchFile is in the message about a file that its origin lacks.
+const NoSuchFile = "the origin has no such file"
+
 func (r Request) notFound(kind errcode.Kind) *errcode.Error {
 	switch kind {
 	case errcode.RepoNotFound:
@@ -156,7 +159,7 @@ func (r Request) notFound(kind errcode.Kind) *errcode.Error {
 	case errcode.RevisionNotFound:
 		return r.Fail(kind, "the repository has no such revision; check the branch, tag or commit")
 	default:
-		return r.Fail(errcode.FileNotFound, "the origin has no such file; check the name")
+		return r.Fail(errcode.FileNotFound, NoSuchFile+"; check the name")
 	}
 }
 
