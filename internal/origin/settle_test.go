@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"sync"
@@ -219,6 +220,7 @@ func TestWeightsWithNoDigestAreNeitherTextNorCut(t *testing.T) {
 	}{
 		"whole":                       {short, true},
 		"whole, with a long header":   {long, true},
+		"whole, and like UTF-16":      {tensorFile(0xfeff), true},
 		"of no known format":          {bytes.Repeat([]byte{0xff, 0}, 100), true},
 		"cut in its data":             {short[:len(short)-1], false},
 		"cut, with a long header":     {long[:len(long)-1], false},
@@ -316,5 +318,45 @@ func TestAQueryIsNoSecretOnlyIfAGETWorksWithoutIt(t *testing.T) {
 		if l := lookup(t, newClient(t, ""), source.Target{URL: server + "/a.bin?ticket=" + secret}); l.Private != refused {
 			t.Errorf("a GET without the query is refused: %t, and the file is private: %t", refused, l.Private)
 		}
+	}
+}
+
+func TestAFileThatIsDatedNowByAnotherClockComesIfItsBytesStandStill(t *testing.T) {
+	t.Parallel()
+	var checks atOnce
+	defer checks.Wait()
+	for _, skew := range []time.Duration{30 * time.Second, time.Hour, -30 * time.Second} {
+		for _, etag := range []string{"", `"v1"`} {
+			for want, data := range map[errcode.Kind]func(now time.Time) []byte{
+				"": func(time.Time) []byte { return content }, errcode.Unavailable: func(now time.Time) []byte { return fmt.Append(nil, now.Unix()) },
+			} {
+				checks.run(t, fmt.Sprint(skew, etag, want), func(t *testing.T) {
+					_, err := fetchURL(t, newClient(t, ""), serve(t, func(w http.ResponseWriter, r *http.Request) {
+						now := time.Now()
+						maps.Copy(w.Header(), http.Header{"Date": {now.UTC().Format(http.TimeFormat)}, "Etag": {etag}})
+						http.ServeContent(w, r, "", now.Add(skew), bytes.NewReader(data(now)))
+					})+"/m.bin")
+					wantKind(t, err, want)
+				})
+			}
+		}
+	}
+}
+
+func TestTheNewestOfManyMirrorsGivesItsFileOnce(t *testing.T) {
+	const mirrors = 8
+	var requests, downloads atomic.Int64
+	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		mirror := requests.Add(1) % mirrors
+		if downloads.Load() > 0 { // The connection that is kept leads to one that lags.
+			mirror = 0
+		} else if isDownload(r) && mirror == mirrors-1 {
+			downloads.Add(1)
+		}
+		w.Header().Set("ETag", `"v1"`)
+		serveDated(w, r, time.Unix(1e9+7*mirror, 0))
+	}) + "/m.bin"
+	if got, err := fetchURL(t, newClient(t, ""), url); err != nil || !bytes.Equal(got, content) || downloads.Load() != 1 {
+		t.Errorf("after %d downloads, got %q, %v", downloads.Load(), got, err)
 	}
 }

@@ -15,5 +15,4 @@ func TestAClientIsToldOfAFileThatTheHubListsAndLacks(t *testing.T) {
 	if got := w.do("GET " + w.pinnedURL()); got.StatusCode < http.StatusInternalServerError || !strings.Contains(got.body, "does not serve it") {
 		t.Errorf("got %d, %.200s", got.StatusCode, got.body)
 	}
-
 }

@@ -24,9 +24,10 @@ const (
 	maxTensorHeader = 100_000_000
 )
 
-// IsText reports whether the start of a file is not empty, and has only what a text may have.
+// IsText reports whether the start of a file is not empty, and has only what a text may have. A length may begin like UTF-16, but
+// goes on with zeros.
 func IsText(start []byte) bool {
-	return len(start) > 0 && strings.HasPrefix(http.DetectContentType(start), "text/")
+	return len(start) > 0 && !bytes.Contains(start[:min(len(start), lengthBytes)], []byte{0, 0}) && strings.HasPrefix(http.DetectContentType(start), "text/")
 }
 
 // NamesTensors reports whether a file is named as one of the safetensors format.

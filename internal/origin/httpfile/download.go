@@ -35,9 +35,9 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 	}
 	named, stated := source.StatedDigest(target.URL), listed.Size
 	if !named.IsZero() { // The right bytes will do, whatever their date.
-		listed.Newest = time.Time{}
+		listed = UnversionedError{}
 	}
-	resp, err := c.sendToNewest(ctx, r, listed.Newest)
+	resp, err := c.sendToNewest(ctx, r, listed)
 	if err != nil {
 		return nil, err
 	}
@@ -51,6 +51,7 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 	}
 	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
 	d := &download{Closer: body, client: c, ctx: ctx, request: r, address: target.URL, resp: resp, began: time.Now(), stated: stated, named: named}
+	d.mirrored = listed.Mirrored
 	if sum, parts := httpclient.Checksum(resp, httpclient.FromS3(resp)); sum.Algorithm != 0 && parts == 0 {
 		d.checker = sum.Checker()
 	}
@@ -71,7 +72,7 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 		d.tensors = &httpclient.TensorHeader{}
 		d.body = io.TeeReader(d.body, d.tensors)
 	}
-	if !d.named.IsZero() || d.checker == nil && modifiedSince(resp.Header, resp.Header) {
+	if !d.named.IsZero() || d.checker == nil && httpclient.Modified(resp.Header) != "" {
 		d.digest = sha256.New()
 		d.body = io.TeeReader(d.body, d.digest)
 	}
@@ -90,10 +91,11 @@ type download struct {
 	body        io.Reader
 	checker     *source.Checker          // or nil
 	tensors     *httpclient.TensorHeader // or nil
-	digest      hash.Hash                // set if the URL states a digest, or the file has just been written
+	digest      hash.Hash                // set if the URL states a digest, or the file has a date and no checksum
 	named       manifest.Hash            // the digest that the URL states, or zero
 	stated, got int64
 	putOff      bool   // the server was too busy to say whether the file had changed
+	mirrored    bool   // its lookup has met servers with older dates
 	restless    bool   // its date keeps moving
 	newest      string // the latest date that the server has stated since
 	end         error
@@ -135,7 +137,7 @@ func (d *download) judge() error {
 		}
 	}
 	switch sent := statedDate(d.resp); {
-	case sent != "" && d.newest > sent:
+	case sent != "" && d.newest > sent && !d.restless:
 		d.client.wanderers.lagged.Set(d.address, "", ttlcache.DefaultTTL)
 		return lagging(d.request)
 	case d.putOff:
@@ -213,13 +215,20 @@ func (d *download) checkUnchanged() error {
 		pause(d.ctx, httpclient.Rest-time.Since(d.began))
 	}
 	now, size := d.describe()
-	switch {
+	switch date := httpclient.Modified(now); {
+	case d.mirrored && !fresh && date != "" && date < httpclient.Modified(sent): // That is one of the servers that lag.
+		return nil
 	case size > d.got, differs(sent, now, "ETag") && d.keepsSaying(now, "ETag"):
 		return d.changedOnItsWay()
-	case !differs(sent, now, "Last-Modified"), d.checker != nil:
+	case !differs(sent, now, "Last-Modified"):
 		return nil
-	case source.IsPlaceholder(sent.Get("ETag")): // The time is its version.
+	case d.checker == nil && source.IsPlaceholder(sent.Get("ETag")): // The time is its version.
 		return d.changedOnItsWay()
+	case !httpclient.DatedNow(sent) && d.keepsPace(now):
+		d.restless = true
+		return nil
+	case d.checker != nil:
+		return nil
 	case fresh: // A time that is made up will have moved on by then. So will that of a file that is still being written.
 		pause(d.ctx, time.Second)
 		d.restless = true
@@ -232,6 +241,24 @@ func (d *download) checkUnchanged() error {
 		return d.changedOnItsWay()
 	}
 	return d.settleDates(httpclient.Modified(now), fresh || writtenSince)
+}
+
+// keepsPace reports whether the file's date runs on with the server's time, from the download to a later answer and for a second more.
+// It is then the present time of some other clock, or the file is being written.
+func (d *download) keepsPace(later http.Header) bool {
+	offset := func(h http.Header) time.Duration {
+		modified, _ := http.ParseTime(h.Get("Last-Modified"))
+		return httpclient.ServerTime(h).Sub(modified)
+	}
+	follows := func(h, earlier http.Header) bool {
+		return httpclient.Modified(h) > httpclient.Modified(earlier) && (offset(h)-offset(d.resp.Header)).Abs() <= time.Second
+	}
+	if !follows(later, d.resp.Header) {
+		return false
+	}
+	pause(d.ctx, httpclient.Rest)
+	last, _ := d.describe()
+	return follows(last, later)
 }
 
 func (d *download) changedOnItsWay() error {

@@ -26,6 +26,8 @@ type UnversionedError struct {
 	Size int64
 	// Newest is the latest date that the file's servers have given, or zero.
 	Newest time.Time
+	// Mirrored is set if they have given an older one too.
+	Mirrored bool
 }
 
 func (UnversionedError) Error() string { return ErrUnversioned.Error() }
@@ -111,12 +113,17 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	}
 	if !file.Key.Valid() {
 		if !series.sampled && (len(series.dates) > 1 || c.wanderers.lagged.Has(address)) {
-			if err := c.sample(ctx, r, true, func(*http.Response) {}); err != nil {
+			err := c.sample(ctx, r, true, func(resp *http.Response) {
+				if size, err := probedSize(r, resp); err == nil && size > 0 && size != file.Key.Size {
+					file.Key.Size = 0
+				}
+			})
+			if err != nil {
 				return source.Listing{}, err
 			}
 		}
 		listing.Files[0] = source.Entry{Path: file.Path}
-		return listing, UnversionedError{file.Key.Size, series.newest()}
+		return listing, UnversionedError{file.Key.Size, series.newest(), len(series.dates) > 1}
 	}
 	return listing, nil
 }

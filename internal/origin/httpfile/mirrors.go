@@ -144,16 +144,16 @@ func sendUntilDated(ctx context.Context, send func(context.Context, httpclient.R
 }
 
 // sendToNewest is sendToListed for a whole download, which is held to the newest date that its lookup has met.
-func (c *Client) sendToNewest(ctx context.Context, r httpclient.Request, newest time.Time) (*http.Response, error) {
-	listed := newest.Format(time.RFC3339)
+func (c *Client) sendToNewest(ctx context.Context, r httpclient.Request, found UnversionedError) (resp *http.Response, err error) {
+	listed := found.Newest.Format(time.RFC3339)
 	isOlder := func(resp *http.Response) bool { return statedDate(resp) != "" && statedDate(resp) < listed }
-	resp, err := c.sendPatiently(ctx, r) // The server has just answered the lookup.
-	if err != nil || !isOlder(resp) {
-		return resp, err
+	if !found.Mirrored {
+		if resp, err = c.sendPatiently(ctx, r); err != nil || !isOlder(resp) { // The server has just answered the lookup.
+			return resp, err
+		}
+		httpclient.Discard(resp)
 	}
-	httpclient.Discard(resp)
-	r.Close = true
-	if resp, err = sendUntilDated(ctx, c.sendPatiently, r, newest, isOlder); resp != nil || err != nil {
+	if resp, err = sendUntilDated(ctx, c.sendPatiently, r, found.Newest, isOlder); resp != nil || err != nil {
 		return resp, err
 	}
 	if r.Method = http.MethodHead; !r.Presigned {
