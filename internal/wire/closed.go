@@ -15,6 +15,10 @@ type FindClosed struct {
 	Names []source.Owner `cbor:"2,keyasint"`
 	// Onward has the receiver also ask some members of its site, and the other sites.
 	Onward bool `cbor:"3,keyasint,omitzero"`
+	// ForSite has a node of another site also ask its coordinator.
+	ForSite bool `cbor:"4,keyasint,omitzero"`
+	// Heard says that the origin has just called the names private. The receiver dates its own record of that anew.
+	Heard bool `cbor:"5,keyasint,omitzero"`
 }
 
 // MaxClosedNames bounds FindClosed.Names.

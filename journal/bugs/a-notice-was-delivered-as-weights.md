@@ -14,3 +14,5 @@ A `.safetensors` file must also be as long as its header says, from a URL or fro
 **Cost.** A text that is really named `.gguf` needs `#sha256=`. A notice in place of `notes.txt` still cannot be told from the file.
 
 **Tests.** `TestWeightsWithNoDigestAreNeitherTextNorCut`, `TestAPlainNoticeIsNoDataFile`.
+
+The first version took a header of 65,279 bytes for text, since that length begins as UTF-16 does. An independent test found that.

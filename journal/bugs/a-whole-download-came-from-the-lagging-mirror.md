@@ -14,3 +14,11 @@ Ranges had a gap too: a confirmation that met the newer file asked again, and th
 **Cost.** Sixteen requests, for a URL whose servers disagree. If the newer date shows only after the download, one more copy. A machine that only ever meets the lagging mirror gets what any client would.
 
 **Tests.** `TestAMirrorThatLagsGivesNoFileOnceTheOtherHasAnswered`. `TestServersWithADateEachGiveTheirFileWhole` demanded a failure before the file came, and now demands the file at the first try.
+
+## Two bugs that the fix caused
+
+Found by: an independent test of the fix.
+
+- A server that dates every answer by a clock a few seconds off its own was taken for ever newer mirrors, and its file never came. A date that keeps pace with the server's time now leads to a second read, as the present time does.
+  (`TestAFileThatIsDatedNowByAnotherClockComesIfItsBytesStandStill`)
+- After a download from the newest of many mirrors, the check went to an older one, and threw the file away. An older date is now no change if the lookup has met several. (`TestTheNewestOfManyMirrorsGivesItsFileOnce`)

@@ -25,3 +25,13 @@ A node that returns serves its files until its first answer, which usually takes
 
 **Tests.** `TestEveryHolderClosesARepositoryThatHasTurnedPrivate`, `TestFilesThatArriveAfterARepositoryHasTurnedPrivateFollowIt`, `TestAStartClosesTheOpenFilesOfAClosedRepository`,
 `TestEverySiteIsToldOnceThatANameHasTurnedPrivate`, `TestAnotherNodesRefusalClosesANameUnlessThisOneKnowsBetter`. `TestACrowdsRefusalIsAnnouncedOnceUnlessTheOriginHasRelented` leaves the new announcement out of its count.
+
+## Two gaps in the fix
+
+Found by: an independent test of the fix.
+
+- **A holder that was paused** sent its files to a waiting stranger half a second after it resumed, and the receiver kept them as public. A node whose round is 20 s late now holds back its pieces, deliveries and word on owners until it has asked,
+  for five seconds at most. Refusing the pieces would have sent honest pulls to the origin. (`TestANodeThatWasPausedGivesOutNothingUntilItHasAskedAgain`)
+  The first second after a start, or after a long cut in the network, is not covered: nothing would end the wait of a node that is still cut off.
+- **Private, public and private again.** The site that had never seen the public spell announced nothing, and its old refusal was older than the other site's yes. Each private lookup now renews the date at the coordinator, which answers for the site.
+  Announcing every private lookup would restart the long listings that members are fetching. (`TestASiteThatSawARepositoryPublicHearsThatItIsPrivateAgain`)

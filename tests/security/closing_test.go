@@ -15,6 +15,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/record"
+	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -60,6 +61,23 @@ func TestEveryHolderClosesARepositoryThatHasTurnedPrivate(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestASiteThatSawARepositoryPublicHearsThatItIsPrivateAgain(t *testing.T) {
+	c := cluster.New(t, 0, private)
+	member, holder := c.Serve(2)[1], remoteNode(c)
+	pullOK(c, member, token, private.Name)
+	first := time.Now()
+	c.Hub.SetAccess(private.Name, hub.Public)
+	c.Await("the other site has it as public", func() bool { return pulls(c, holder, "", private.Name).Code == 0 })
+	c.Hub.SetAccess(private.Name, hub.Private, token)
+	c.Await("the member's site has asked the hub again", func() bool { // Refusals within five seconds count as one.
+		late := time.Since(first) > 2*wire.MaxAnswerAge
+		return pulls(c, member, token, private.Name).Code == 0 && late
+	})
+	c.Await("the holder has heard", func() bool {
+		return !strings.Contains(c.User(aliceUID).Run(0, "kettle", "ls", "--data", holder.Data).Stdout, private.Name)
+	})
 }
 
 func pullOK(c *cluster.Cluster, n *cluster.Node, token, target string) {

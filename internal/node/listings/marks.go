@@ -82,6 +82,7 @@ func (g *gate) recoverMarks(q wire.Question) {
 
 // ownership answers wire.FindOwners.
 func (g *gate) ownership(q wire.Question) *wire.Ownership {
+	g.ledger.Vigil.Wait()
 	found := &wire.Ownership{}
 	if slices.Contains(g.ledger.Owners(q.Key), ledger.Unknown) {
 		g.recoverMarks(q)

@@ -23,6 +23,8 @@ const (
 	// minMissedPeriod is the least time between two rounds of a node's questions. Each member adds missedCost to that of a large site.
 	minMissedPeriod = 15 * time.Second
 	missedCost      = 50 * time.Millisecond
+	// A round that is late by overdue shows a pause. With the period, that stays under the minute in which a repository must close.
+	overdue = 20 * time.Second
 	// witnesses is how many members the coordinator asks. It picks others every minMissedPeriod.
 	witnesses = 4
 	// witnessTime is how long they have.
@@ -37,7 +39,16 @@ func (s *Service) catchUp() {
 		s.loop.Work(func() {
 			s.gate.reviewed.Do(s.gate.reviewCatalog)
 			period := max(minMissedPeriod, time.Duration(members)*missedCost)
-			if !s.askMissed(ctx) {
+			vigil := &s.gate.ledger.Vigil
+			vigil.Expect(overdue)
+			began := time.Now()
+			asked := s.askMissed(ctx)
+			if asked {
+				vigil.CaughtUp(began)
+			}
+			if vigil.Expect(period + period/2 + overdue) {
+				period = missedCost
+			} else if !asked {
 				period, retry = retry, min(2*retry, time.Second+time.Duration(members)*missedCost)
 			}
 			time.AfterFunc(period+rand.N(period/2), func() {
@@ -73,6 +84,18 @@ func (s *Service) askMissed(ctx context.Context) (asked bool) {
 	return true
 }
 
+// reportClosed tells the coordinator that the origin has just called a name private. The site announces that only if it is news there,
+// but another site may have seen the name public meanwhile, and goes by the coordinator's date.
+func (s *Service) reportClosed(target source.Target) {
+	if !s.gate.ledger.Standing(ledger.Everyone(target)).Refused {
+		return
+	}
+	news := &wire.FindClosed{Hub: s.hubOf(target), Names: []source.Owner{ledger.Everyone(target).Name}, Heard: true}
+	s.loop.Post(func() {
+		s.loop.Work(func() { _, _ = call.Coordinator(s.loop.Context(), s.cfg.Calls, news) }) // The next lookup tries again.
+	})
+}
+
 // openNames returns the repositories that this node has listed as public, and has not heard to be closed since.
 func (g *gate) openNames() map[ledger.Subject]source.Target {
 	g.closing.Lock()
@@ -101,17 +124,25 @@ func (s *Service) findClosed(ctx context.Context, _ wire.Link, q *wire.FindClose
 		}
 	}
 	for _, name := range q.Names {
+		if everyone := (ledger.Subject{Name: name}); q.Heard && s.gate.uses(q.Hub) && s.gate.ledger.Standing(everyone).Refused {
+			s.gate.warn(s.gate.ledger.Refuse(everyone, time.Now(), false))
+		}
 		if last := s.gate.ledger.Standing(ledger.Subject{Name: name}); last.Refused && s.gate.uses(q.Hub) && time.Since(last.At) > -clockDoubt {
 			note(name, last.At)
 		}
 	}
-	if q.Onward {
-		s.askWitnesses(ctx, &wire.FindClosed{Hub: q.Hub, Names: q.Names}, func(theirs wire.ClosedNames, _ error) {
-			arrived := time.Now()
-			for _, closed := range theirs.Closed {
-				note(closed.Name, arrived.Add(-closed.Age))
-			}
-		})
+	take := func(theirs wire.ClosedNames, _ error) {
+		arrived := time.Now()
+		for _, closed := range theirs.Closed {
+			note(closed.Name, arrived.Add(-closed.Age))
+		}
+	}
+	if plain := (&wire.FindClosed{Hub: q.Hub, Names: q.Names}); q.Onward {
+		s.askWitnesses(ctx, plain, take)
+	} else if q.ForSite {
+		brief, cancel := context.WithTimeout(ctx, witnessTime/2)
+		defer cancel()
+		take(call.Coordinator(brief, s.cfg.Calls, plain))
 	}
 	for _, name := range q.Names {
 		if at, closed := latest[name]; closed {
@@ -138,7 +169,9 @@ func (s *Service) askWitnesses(ctx context.Context, q *wire.FindClosed, take fun
 		asking.Go(func() { take(call.Node(ctx, s.cfg.Calls, member, q)) })
 	}
 	for _, site := range s.cfg.Sites() {
-		asking.Go(func() { take(call.Site(ctx, s.cfg.Calls, site, q)) })
+		asking.Go(func() {
+			take(call.Site(ctx, s.cfg.Calls, site, &wire.FindClosed{Hub: q.Hub, Names: q.Names, ForSite: true}))
+		})
 	}
 	asking.Wait()
 }

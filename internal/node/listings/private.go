@@ -62,7 +62,7 @@ func (g *gate) privateElsewhere(l source.Listing, e source.Entry, record storage
 // checkPrivate returns nil once the caller may have a file as far as its owners go. It retries temporary failures.
 func (p *Permit) checkPrivate(ctx context.Context, f File, waiting func(reason string)) error {
 	g, key := p.service.gate, f.Location.Key
-	if g.privateElsewhere(p.listing, f.Location.Entry, f.Record) {
+	if g.ledger.Vigil.Wait(); g.privateElsewhere(p.listing, f.Location.Entry, f.Record) {
 		if found, err := p.settle(ctx, f, waiting); err != nil || found == borrowed {
 			return err
 		}

@@ -53,6 +53,9 @@ func (s *Service) lookUpAtOrigin(ctx context.Context, target source.Target, toke
 	if err == nil && l.Origin() == source.RegistryOrigin && !l.Private && s.gate.ledger.Standing(ledger.Everyone(target)).Refused {
 		return l, s.proveOpen(ctx, l, target.Confined)
 	}
+	if err == nil && l.Private && !l.Unsure && l.Origin().HasRevisions() {
+		s.reportClosed(target)
+	}
 	s.recheckGrants(ctx, target, token, err)
 	knownByHistory := l.Origin() == source.HubOrigin && l.Private && l.Realm == ""
 	if err != nil || !knownByHistory {

@@ -20,6 +20,9 @@ type uploads struct {
 // Upload implements swarm.Host.
 func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 	sl := u.openFiles.slots[piece.Key]
+	if u.openFiles.private.Vigil.Defer(func() { u.openFiles.loop.Post(func() { u.uploadDeferred(to, piece, sl) }) }) {
+		return
+	}
 	if arriving := sl.assemblies.relays.Find(piece.Index); arriving != nil { // A relay ends only once its piece is held, or lost.
 		u.uploadArriving(to, piece, sl, arriving)
 		return
@@ -36,6 +39,15 @@ func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 	piece.Start = claim.Start
 	from := &sending{File: sl.file, openFiles: u.openFiles, slot: sl, piece: piece}
 	transport.Upload(to, &piece, from, u.coded.coder(to, &piece, sl.file))
+}
+
+// uploadDeferred is Upload for a request that has waited, while its file may have been closed.
+func (u uploads) uploadDeferred(to wire.Link, piece wire.Piece, sl *slot) {
+	if u.openFiles.slots[piece.Key] == sl && sl.file != nil {
+		u.Upload(to, piece)
+	} else {
+		to.Send(&wire.Refuse{ID: piece.ID, Checking: true})
+	}
 }
 
 // sending is the transport.Source of one upload.

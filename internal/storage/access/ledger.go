@@ -27,6 +27,7 @@ const compactAfter = 1 << 20
 // change tries the write again.
 type Ledger struct {
 	Commits Commits
+	Vigil   Vigil
 
 	marks   marks
 	stored  func(source.Key) bool
