@@ -60,8 +60,8 @@ func (g *Collector) KeptBytes() map[inventory.Reason]int64 {
 	return sizes
 }
 
-// survey describes every stored file. While it fails, nothing may be removed. One ordered copy of each release that
-// yields counts as cache.
+// survey describes every stored file. While it fails, nothing may be removed. The ordered copies that yield count as cache,
+// and no other copy of their versions does.
 func (g *Collector) survey(yielding ...inventory.Release) ([]inventory.File, error) {
 	entries, err := g.kept.Entries()
 	if err != nil {
@@ -76,12 +76,16 @@ func (g *Collector) surveyWith(entries []kept.Entry, yielding ...inventory.Relea
 		return nil, err
 	}
 	for _, old := range yielding {
-		if i := slices.IndexFunc(published, func(r inventory.Release) bool { return r.Ordered && r.Same(old) }); i >= 0 {
-			published = slices.Delete(published, i, i+1)
-		}
+		published = slices.DeleteFunc(published, func(r inventory.Release) bool { return r.Ordered && r.Copy == old.Copy && r.Same(old) })
 	}
 	g.holds.List() // The links of holds that have ended must be gone before the files' links are counted.
-	reasons, frees, records := g.reasons(entries, published), g.cfg.Store.Frees(), g.cfg.Store.Inventory()
+	reasons, frees := g.reasons(entries, published), g.cfg.Store.Frees()
+	return g.describe(g.cfg.Store.Inventory(), reasons, frees)
+}
+
+// describe is survey for some records, which include all their twins.
+func (g *Collector) describe(records []storage.Record, reasons map[source.Key]inventory.Reason, frees map[source.Key]int64,
+) ([]inventory.File, error) {
 	keys := make([]source.Key, len(records))
 	ofContent := map[manifest.Hash]inventory.Reason{} // Twins are kept together, as a small file is under its name in git.
 	for i, r := range records {
