@@ -99,6 +99,12 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [The open files of streams had no bound](open-files-of-streams-had-no-bound.md)
 - [Streams used up the descriptors](streams-used-up-the-descriptors.md)
 - [The daemon paid for a user's pages](the-daemon-paid-for-a-users-pages.md)
+- [A HEAD reopened a private artifact's name](a-head-reopened-a-private-artifact.md)
+- [A job could not upload under the login profile](a-job-could-not-upload-under-the-profile.md)
+- [A presigned object of several parts kept a flipped bit](a-presigned-object-kept-a-flipped-bit.md)
+- [A refusal under a new name ended no grant](a-refusal-under-a-new-name-ended-no-grant.md)
+- [Another user's start freed a closed range](another-users-start-freed-a-closed-range.md)
+- [The endpoint waited for ever for a file that the hub lacks](the-endpoint-waited-for-a-file-that-the-hub-lacks.md)
 
 ## Found after 0.2.0
 
