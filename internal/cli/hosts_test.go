@@ -13,7 +13,7 @@ import (
 func TestHostPatternsMeanWhatTheyDoInAShell(t *testing.T) {
 	for pattern, want := range map[string][]string{
 		"gpu-[!1]": {"gpu-2"}, "gpu-[^1]": {"gpu-2"}, "gpu-[1-2]": {"gpu-1", "gpu-2"}, "gpu-1[0-9]": {"gpu-10"}, "*0": {"gpu-10"},
-		"gpu-[10-20]": nil, "gpu-[01-9]": nil,
+		"gpu-[10-20]": nil, "gpu-[01-9]": nil, "[!g]*": {},
 	} {
 		var s fleet.Selection
 		flags := pflag.NewFlagSet("", pflag.ContinueOnError)

@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
@@ -126,8 +127,12 @@ func (h Hosts) Match(addr Addr, name string) bool {
 			return slices.Contains(spellings, pattern)
 		}
 		spellings := spellings
-		if !strings.Contains(pattern, ":") { // Every machine may have the same port.
-			spellings = spellings[:len(spellings)-1]
+		switch {
+		case strings.Contains(pattern, ":"):
+		case strings.ContainsFunc(pattern, unicode.IsLetter): // It is for names, though "[^a]*" would match any address.
+			spellings = spellings[:2]
+		default: // Every machine may have the same port.
+			spellings = spellings[:3]
 		}
 		return slices.ContainsFunc(spellings, func(spelling string) bool {
 			matches, _ := path.Match(pattern, spelling)

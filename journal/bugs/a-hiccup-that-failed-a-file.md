@@ -13,3 +13,5 @@ Found by: CI, in `TestOnlyAnotherSiteHasIt/always-flips`.
 **What it costs.** With a wrong origin and a silent site, exit 8 comes after `--give-up-after`, counted from when that site was last heard. Waiting for ever was the other option, but then one mistyped `--remote` would hide every wrong origin.
 
 **The tests.** `TestAWrongOriginFailsNobodyWhileAnotherSiteIsSilent` and `TestAWrongOriginFailsItsFileOnceNoSiteCanSupplyIt`.
+
+**A fault of the fix.** An independent test of it found that a mended origin stayed barred for new pulls while another site was down. The verdict now bars the origin only for the members that were waiting when it was reached, so a pull on another machine costs one more audit, as it did before. `TestAnOriginThatWasWrongIsAskedOnceMoreForEachNewPull` shows it.

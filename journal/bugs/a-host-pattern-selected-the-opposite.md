@@ -12,3 +12,5 @@ Found by: an independent test of the operator's tools.
 A command for many machines whose daemon goes away now also exits 5, as documented, and not 1.
 
 **The test.** `TestHostPatternsMeanWhatTheyDoInAShell`.
+
+**A gap in the fix.** An independent test of it found that `'[!v]*'` selected the machine `vm` by its address. A pattern with a letter and no colon is now compared with names alone. Two faults that it also found stay, and both are loud: a set such as `[0-13-9]` is refused as a range of numbers, and an order that an earlier release stored with `[!` can be ended only by `unkeep TARGET`.

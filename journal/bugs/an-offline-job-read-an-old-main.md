@@ -16,3 +16,5 @@ An offline client returns whatever `local_dir` has, so the hook compares those f
 **What it costs.** An offline job whose cache lacks the held commit now fails. The comparison reads both copies once.
 
 **The tests.** `TestAnOfflineJobGetsNoOlderCommitFromAFolderThatItsCodeNames` and `TestANameCountsAsAnsweredNoLaterThanItsFirstLookup`.
+
+**A gap in the fix.** An independent test of it found that the comparison passed if the code spelt the name in another case, or if the job held no weights, as under `--stream`. The hook now finds the held folder in any case. A file that the job does not hold must have the client's own note of the held commit. For a whole snapshot that covers only weights at the top, and only if the job holds none there, since the folder may also have the user's own checkpoints.

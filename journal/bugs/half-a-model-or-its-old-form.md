@@ -13,3 +13,5 @@ Without a `config.json` a folder is no model of transformers, so all of its file
 
 `TestEachOddLayoutGivesItsModelOrAnError` gives some thirty layouts to four ways of loading. The cost is one more small read before a load, and two if `config.json` must be asked.
 A converted model that keeps its source's index now needs `exclude`.
+
+**A fault of the fix.** An independent test of it found that `include=["model.safetensors", "2_Dense/*"]` silently left the second pattern's tensors out. A pattern from which the rules choose nothing now has its own folders judged by the same rules. The layout `module-included` shows it.

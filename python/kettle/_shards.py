@@ -4,7 +4,7 @@ import json
 import posixpath
 import re
 from collections.abc import Callable, Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from fnmatch import fnmatchcase
 
 from kettle._command import KettleError
@@ -28,9 +28,13 @@ class Filter:
         self.include = [include] if isinstance(include, str) else list(include)
         self.exclude = [exclude] if isinstance(exclude, str) else list(exclude)
 
+    @staticmethod
+    def matches(pattern: str, path: str) -> bool:
+        return fnmatchcase(path, pattern + "*" * pattern.endswith("/"))
+
     def leaves_out(self, path: str) -> bool:
         def matches(patterns: list[str]) -> bool:
-            return any(fnmatchcase(path, p + "*" * p.endswith("/")) for p in patterns)
+            return any(self.matches(pattern, path) for pattern in patterns)
 
         return matches(self.exclude) or not matches(self.include or ["*"])
 
@@ -47,14 +51,22 @@ class Listing:
     def model(self) -> list[str]:
         """Return the files that transformers would read, or else all safetensors files.
 
-        It adds those that the filter names in full. It raises an error if some are
-        missing, or if two forms of the model compete.
+        It adds those of each pattern of the filter that would otherwise give none. It
+        raises an error if some are missing, or if two forms of the model compete.
         """
         shards = [path for path in self.files if path.endswith(".safetensors")]
         if not shards:
             message = f"{self.title} has no safetensors file; use kettle.pull"
             raise KettleError(NOT_FOUND, message)
-        chosen = self._choose(has_rivals=len(shards) > 1).union(self.filter.include)
+        model = self._choose(has_rivals=len(shards) > 1)
+        chosen = model.union(self.filter.include)
+        for pattern in self.filter.include:
+            matched = {path for path in shards if self.filter.matches(pattern, path)}
+            if matched and matched.isdisjoint(chosen) and not model.isdisjoint(shards):
+                folders = set(map(posixpath.dirname, matched))
+                near = {p for p in self.files if posixpath.dirname(p) in folders}
+                own = replace(self, files=near)._choose(has_rivals=len(matched) > 1)
+                chosen.update(own & matched or matched)
         if chosen.isdisjoint(shards):
             message = (
                 f"the model of {self.title} is in no safetensors file that was chosen"

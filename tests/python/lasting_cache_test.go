@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,6 +84,12 @@ func TestAnOfflineJobGetsNoOlderCommitFromAFolderThatItsCodeNames(t *testing.T) 
 		m.me.Run(0, "kettle", "run", "org/model", "--", m.python, script, m.cache, local, outcome)
 	}
 	job("refused")
+	const read = "import sys, huggingface_hub as hub; hub.snapshot_download(sys.argv[1], local_dir=sys.argv[2], local_files_only=True)"
+	for name, how := range map[string]string{"Org/Model": "--include=*", "org/model": "--include=*.json"} {
+		if said := m.me.Run(1, "kettle", "run", how, "org/model", "--", m.python, "-c", read, name, local).Stderr; !strings.Contains(said, "not the file") {
+			t.Errorf("a job with %s that asks for %s says %s", how, name, said)
+		}
+	}
 	m.me.Run(0, "kettle", "pull", "org/model@"+m.later, "--to", local)
 	m.me.Run(0, "kettle", "pull", "org/model@"+m.later, "--cache-dir", m.cache)
 	job("held")

@@ -93,6 +93,11 @@ LAYOUTS = {
         [*BOTH, "mtp.safetensors"],
         {"include": ["model*", "mtp.safetensors"]},
     ),
+    "module-included": Layout(
+        {**ONE, "2_Dense/model.safetensors": "d"},
+        ["2_Dense/model.safetensors", SINGLE],
+        {"include": ["config.json", SINGLE, "2_Dense/*"]},
+    ),
     "stated-pickle": Layout(
         {
             **ONE,

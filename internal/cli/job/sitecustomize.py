@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 DOWNLOADS = ("hf_hub_download", "snapshot_download")
+WEIGHTS = (".safetensors", ".bin", ".gguf", ".pt", ".pth")
 USERS_OF_REFS = (*DOWNLOADS, "get_cached_repo_tree", "try_to_load_from_cache")
 
 
@@ -74,25 +75,50 @@ def check_local_dir(call: "Mapping[str, Any]", snapshot: str) -> None:
     import filecmp
     import importlib
 
+    def files_in(folder: str) -> "set[str]":
+        found = (os.path.join(d, f) for d, _, files in os.walk(folder) for f in files)
+        return {os.path.relpath(path, folder) for path in found}
+
+    local_dir = os.path.expanduser(str(call["local_dir"]))
     if call.get("filename"):
         paths = [os.path.join(call.get("subfolder") or "", call["filename"])]
     else:
-        found = (os.path.join(d, f) for d, _, files in os.walk(snapshot) for f in files)
+        names = files_in(snapshot)
+        if not any(name.endswith(WEIGHTS) for name in os.listdir(snapshot)):  # Streamed
+            names.update(n for n in os.listdir(local_dir) if n.endswith(WEIGHTS))
         paths = importlib.import_module("huggingface_hub.utils").filter_repo_objects(
-            (os.path.relpath(path, snapshot) for path in found),
+            names,
             allow_patterns=call.get("allow_patterns"),
             ignore_patterns=call.get("ignore_patterns"),
         )
     for path in paths:
-        held = os.path.join(snapshot, path)
-        local = os.path.join(os.path.expanduser(str(call["local_dir"])), path)
-        if os.path.isfile(held) and not (
-            os.path.isfile(local) and filecmp.cmp(held, local, shallow=False)
-        ):
+        held, local = os.path.join(snapshot, path), os.path.join(local_dir, path)
+        if os.path.isfile(held):
+            right = os.path.isfile(local) and filecmp.cmp(held, local, shallow=False)
+        else:
+            right = noted_commit(local_dir, path) == os.path.basename(snapshot)
+        if not right:
             raise OSError(
                 local + " is not the file that this job holds, and the hub's client "
                 "is offline; read it from KETTLE_PATH, or let the client go online"
             )
+
+
+def noted_commit(local_dir: str, path: str) -> str:
+    """Return the commit from which the client has downloaded a file, or nothing."""
+    notes = os.path.join(local_dir, ".cache", "huggingface", "download")
+    try:
+        with open(os.path.join(notes, path + ".metadata")) as file:
+            return file.readline().strip()
+    except OSError:
+        return ""
+
+
+def as_spelt(folder: str) -> str:
+    """Return a repository's folder as its cache spells it. Names have no case."""
+    cache, name = os.path.split(folder)
+    alike = [other for other in os.listdir(cache) if other.lower() == name.lower()]
+    return folder if name in alike or not alike else os.path.join(cache, alike[0])
 
 
 def by_commit(function: "Callable[..., Any]") -> "Callable[..., Any]":
@@ -124,7 +150,9 @@ def by_commit(function: "Callable[..., Any]") -> "Callable[..., Any]":
         result = function(*args, **kwargs)
         offline = call.get("local_files_only") or constants.HF_HUB_OFFLINE
         if call.get("local_dir") and offline:
-            check_local_dir(call, os.path.join(own, "snapshots", commit or revision))
+            snapshots = os.path.join(as_spelt(own), "snapshots")
+            if os.path.isdir(os.path.join(snapshots, commit or revision)):
+                check_local_dir(call, os.path.join(snapshots, commit or revision))
         elif folder != own and not offline and function.__name__ in DOWNLOADS:
             move_refs(folder, names)
         return result

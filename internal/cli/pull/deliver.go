@@ -74,8 +74,8 @@ type Source struct {
 	// Waiting, if set, is called while another pull is copying the same file to the same path.
 	Waiting func()
 
-	// beforeChange, if set, is called before the path gets other content than it has.
-	beforeChange func() error
+	// beforeChange, if set, is called before the path may get other content. IsRight hashes what is there now.
+	beforeChange func(existing fs.FileInfo, isRight func() bool) error
 	// readers are the other users whom a new private inode must let in.
 	readers []int
 	// path is the file's in its release. OneOfMany is set if the pull has so many files that their claims would slow it.
@@ -174,10 +174,9 @@ func (f parent) place(ctx context.Context, src Source, name string) (Method, err
 		return "", errcode.New(errcode.Disk,
 			"a folder is in the way; move it, use --prune if an earlier revision left it, or choose another target")
 	}
-	if src.beforeChange != nil && (existing == nil || !os.SameFile(existing, info) && !f.holds(ctx, src, name)) {
-		if ctx.Err() != nil { // The comparison was cut short.
-			return "", ctx.Err()
-		} else if err := src.beforeChange(); err != nil {
+	if src.beforeChange != nil && (existing == nil || !os.SameFile(existing, info)) {
+		isRight := func() bool { return f.holds(ctx, src, name) || ctx.Err() != nil } // A comparison that is cut short changes nothing.
+		if err := cmp.Or(src.beforeChange(existing, isRight), ctx.Err()); err != nil {
 			return "", err
 		}
 	}

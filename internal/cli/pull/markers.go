@@ -67,8 +67,8 @@ func (p *Pull) placeEmpty(ctx context.Context, empty *emptyFiles, private bool) 
 
 // oldMarkers are those that a folder had at the start of a pull, of the pull's own files and of earlier pulls of its source.
 type oldMarkers struct {
-	// own has the paths of the pull's own markers, by directory, whether or not they are there.
-	own map[string][]string
+	// later is for those that appear while the pull runs.
+	later *laterMarkers
 	// remove has, for each directory, a function that durably removes the markers that it had, once.
 	remove map[string]func() error
 	// removed has the fs.FileInfo of each that has gone, by path.
@@ -76,9 +76,9 @@ type oldMarkers struct {
 }
 
 func (f *folder) findMarkers(files []source.Entry) oldMarkers {
-	found := map[string]map[string]fs.FileInfo{} // by directory and name
+	found, later := map[string]map[string]fs.FileInfo{}, newLaterMarkers() // by directory and name
 	look := func(e source.Entry, chosen bool) {
-		if !e.IsMarker() {
+		if later.note(e); !e.IsMarker() {
 			return
 		}
 		if dir, info := path.Dir(e.Path), f.lstat(e.Path); info != nil && info.Mode().IsRegular() && (chosen || info.Size() == 0) {
@@ -88,23 +88,20 @@ func (f *folder) findMarkers(files []source.Entry) oldMarkers {
 			found[dir][path.Base(e.Path)] = info
 		}
 	}
-	own := map[string][]string{}
 	for _, e := range files {
-		if look(e, true); e.IsMarker() {
-			own[path.Dir(e.Path)] = append(own[path.Dir(e.Path)], e.Path)
-		}
+		look(e, true)
 	}
 	for _, r := range f.records() {
 		for i := 0; r.isLike(f.own) && i < len(r.Files); i++ {
 			look(source.Entry{Path: r.Files[i].Path, Key: r.Files[i].Key}, false)
 		}
 	}
-	old := oldMarkers{own, map[string]func() error{}, new(sync.Map)}
+	old := oldMarkers{later, map[string]func() error{}, new(sync.Map)}
 	for rel, markers := range found {
 		old.remove[rel] = sync.OnceValue(func() error {
 			for name, was := range markers {
-				if err := ignoreAbsent(f.found.use(f.path, rel, func(dir parent) error { return dir.removeVersion(name, was) })); err != nil {
-					return fmt.Errorf("removing %q until the folder is whole again: %w", path.Join(rel, name), err)
+				if err := f.removeMarker(path.Join(rel, name), was); err != nil {
+					return err
 				}
 				old.removed.Store(path.Join(rel, name), was)
 			}
@@ -116,7 +113,7 @@ func (f *folder) findMarkers(files []source.Entry) oldMarkers {
 
 // restoreMarkers puts back the markers that were removed and are not among the pull's files, unless --prune would remove them.
 func (f *folder) restoreMarkers() error {
-	if len(f.markers.remove) == 0 {
+	if f.markers.removed == nil {
 		return nil
 	}
 	for key, was := range f.markers.removed.Range {
@@ -139,36 +136,6 @@ func (old oldMarkers) removeAbove(file string) error {
 		if remove := old.remove[dir]; remove != nil {
 			if err := remove(); err != nil {
 				return err
-			}
-		}
-	}
-	return nil
-}
-
-// beforeChange removes the markers above a file whose content is about to change. That includes one which another pull has placed
-// meanwhile: that pull had another revision, or the file would be right already.
-func (f *folder) beforeChange(file string) error {
-	err := f.markers.removeAbove(file)
-	for dir := file; dir != "." && err == nil; {
-		dir = path.Dir(dir)
-		err = f.removeOwnMarkers(dir)
-	}
-	return err
-}
-
-// unmark removes the pull's markers from a folder that has turned out not to be whole.
-func (f *folder) unmark() {
-	defer f.found.close()
-	for dir := range f.markers.own {
-		_ = f.removeOwnMarkers(dir) // The pull fails in any case.
-	}
-}
-
-func (f *folder) removeOwnMarkers(dir string) error {
-	for _, marker := range f.markers.own[dir] {
-		if info := f.lstat(marker); info != nil && info.Mode().IsRegular() {
-			if err := ignoreAbsent(f.found.use(f.path, dir, func(dir parent) error { return dir.removeVersion(path.Base(marker), info) })); err != nil {
-				return fmt.Errorf("removing %q until the folder is whole again: %w", marker, err)
 			}
 		}
 	}

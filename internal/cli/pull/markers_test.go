@@ -150,29 +150,38 @@ func TestAnEarlierMarkerThatIsNotPulledIsAwayWhileTheFolderIsAMix(t *testing.T) 
 	}
 }
 
-func TestAPullThatAnotherOvertakesLeavesNoMarkerBesideTheMix(t *testing.T) {
-	to, overtaken := t.TempDir(), false
-	revision := func(v string) *localtest.Node {
-		return &localtest.Node{Commit: strings.Repeat(v, 40), Files: map[string]string{"_SUCCESS": "", "a": "a" + v, "b": "b" + v}}
-	}
-	marked := func() bool { _, err := os.Lstat(filepath.Join(to, "_SUCCESS")); return err == nil }
-	slow, firstPlaced := revision("1"), make(chan struct{})
-	slow.OnSealed = func(_ context.Context, e source.Entry, _ string) (err error) {
-		if e.Path == "b" {
-			<-firstPlaced
-			_, err = run(t, pull.New(pull.Request{Target: repo, To: to}, new(notes)), revision("2"))
-			overtaken = err == nil && marked()
-		}
-		return err
-	}
-	o := &order{placed: func(path string) {
-		if path == "a" {
-			close(firstPlaced)
-		} else if path == "b" && marked() {
-			t.Error("the later pull's marker is there as a file goes back")
-		}
-	}}
-	if _, err := run(t, pull.New(pull.Request{Target: repo, To: to}, o), slow); err == nil || !overtaken || marked() {
-		t.Errorf("the slow pull ends with %v; overtaken: %v; marked: %v", err, overtaken, marked())
+func TestAPullThatAnotherOvertakesLeavesAMarkerOnlyBesideAWholeRevision(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow   map[string]string
+		marked bool
+	}{
+		"it puts a file back":        {map[string]string{"_SUCCESS": "", "a": "a1", "b": "b1"}, false},
+		"it has no marker":           {map[string]string{"a": "a1", "b": "b1"}, false},
+		"its last file is unchanged": {map[string]string{"_SUCCESS": "", "a": "a1", "b": "b2"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			to, overtaken := t.TempDir(), false
+			marked := func() bool { _, err := os.Lstat(filepath.Join(to, "_SUCCESS")); return err == nil }
+			later := &localtest.Node{Commit: strings.Repeat("2", 40), Files: map[string]string{"_SUCCESS": "", "a": "a2", "b": "b2"}}
+			slow, firstPlaced := &localtest.Node{Commit: strings.Repeat("1", 40), Files: c.slow}, make(chan struct{})
+			slow.OnSealed = func(_ context.Context, e source.Entry, _ string) (err error) {
+				if e.Path == "b" {
+					<-firstPlaced
+					_, err = run(t, pull.New(pull.Request{Target: repo, To: to}, new(notes)), later)
+					overtaken = err == nil && marked()
+				}
+				return err
+			}
+			o := &order{placed: func(path string) {
+				if path == "a" {
+					close(firstPlaced)
+				} else if path == "b" && marked() != c.marked {
+					t.Errorf("as the last file is placed, that the marker is there is %v", marked())
+				}
+			}}
+			if _, err := run(t, pull.New(pull.Request{Target: repo, To: to}, o), slow); err == nil || !overtaken || marked() != c.marked {
+				t.Errorf("the slow pull ends with %v; overtaken: %v; marked: %v", err, overtaken, marked())
+			}
+		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -537,8 +538,10 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	src.Taken = s.Taken
 	src.Root = s.Root
 	src.ID = s.ID
-	if f, ok := p.destination.(*folder); ok && s.Entry.Key.Size > 0 && len(f.markers.remove)+len(f.markers.own) > 0 {
-		src.beforeChange = func() error { return f.beforeChange(s.Entry.Path) }
+	if f, ok := p.destination.(*folder); ok && !f.single && s.Entry.Key.Size > 0 {
+		src.beforeChange = func(existing fs.FileInfo, isRight func() bool) error { return f.beforeChange(s.Entry.Path, existing, isRight) }
+	} else if ok && !f.single && s.Entry.IsMarker() {
+		f.beforeMarker(s.Entry.Path)
 	}
 	src.Waiting = func() {
 		p.waitNote.Do(func() { p.observer.Note("Another pull is copying some of the files to this folder; waiting for it.") })
@@ -605,7 +608,7 @@ func (p *Pull) finish(ctx context.Context) (Result, error) {
 		result.Path = filepath.Join(result.Path, p.plan.Files[0].Path)
 	}
 	checked, err := p.confirm(ctx)
-	if f, ok := p.destination.(*folder); ok && errcode.Is(err, errcode.Changed) {
+	if f, ok := p.destination.(*folder); ok && !f.single && errcode.Is(err, errcode.Changed) {
 		f.unmark()
 	}
 	if err == nil {

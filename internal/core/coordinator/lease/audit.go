@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -90,7 +91,7 @@ func (p *plan) arrangeAudit(n *need) {
 	atOrigin := !remote || w.HashesOnly // by this lease, or by the member's next
 	// Another site is asked even while the origin is, which may never answer.
 	running := p.leasesOf[n.Key].running(func(l *lease) bool { return l.Audit && (!remote || l.imports() || (l.guided && !crosses)) })
-	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) || (a.verdict != nil && !remote) {
+	if a.verdict.barsOrigin(n) && !remote || running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
 		return
 	}
 	cheap := remote || (guided && n.budget.Affords(n.Layout.PieceLength))
@@ -249,7 +250,8 @@ func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 		if why.Kind == errcode.Changed {
 			t.fail(l.Key, why)
 		} else {
-			a.verdict = &verdict{why: why, reached: now}
+			a.verdict = cmp.Or(a.verdict, &verdict{reached: now})
+			a.verdict.why, a.verdict.told = why, nil
 			clear(a.asked)
 			t.reviewVerdict(l.Key, now)
 		}

@@ -2,19 +2,41 @@ package lease
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // verdict is an audit's finding that the origin's own bytes do not match the file's digest. Another audit at the origin would
-// only cost another copy, so the file then comes from another site or not at all.
+// only cost another copy, so those who were waiting get the file from another site or not at all.
 type verdict struct {
 	why     *errcode.Error
 	reached time.Time
 	// awaited names a site that has sealed the file, or has yet to say whether it has.
 	awaited string
+	// told has the members that wanted the file when the origin was last found wrong, or is nil until the next round.
+	told map[wire.Addr]bool
+}
+
+// barsOrigin reports whether the origin has been found wrong since every member began to wait. It may have been mended for a newcomer.
+func (v *verdict) barsOrigin(n *need) bool {
+	if v == nil {
+		return false
+	}
+	first, bars := v.told == nil, true
+	if first {
+		v.told = map[wire.Addr]bool{}
+	}
+	for _, h := range slices.Concat(n.tally.Wanters, n.tally.Doubted) {
+		if first {
+			v.told[h.Member.Addr] = true
+		}
+		bars = bars && (v.told[h.Member.Addr] || !h.Wants())
+	}
+	return bars
 }
 
 // reviewVerdict fails a file whose origin is wrong, once no other site is left to wait for. A site that is silent, or that has

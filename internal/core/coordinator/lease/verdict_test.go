@@ -66,3 +66,12 @@ func TestAWrongOriginFailsItsFileOnceNoSiteCanSupplyIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOriginThatWasWrongIsAskedOnceMoreForEachNewPull(t *testing.T) {
+	p, m := wrongOrigin(false)
+	p.passAlone(time.Minute)
+	p[0].want(key, p[0].members[1])
+	if p.passAlone(time.Minute); p[0].asked != 2 || m.failed != nil {
+		t.Errorf("after %d audits, the first member was told %+v", p[0].asked, m.notice)
+	}
+}
