@@ -519,3 +519,17 @@ func TestAnOpenedFileHasTheDateOfItsRecord(t *testing.T) {
 		t.Errorf("it is dated %v, and its record %v (%v)", info.ModTime(), record.Modified, err)
 	}
 }
+
+func TestAPackThatCannotBeSealedDoesNotPassForOneThatIsAboutToBe(t *testing.T) {
+	for _, verb := range []string{"Rename", "Link"} {
+		h := newShelf(t, vfstest.New())
+		h.disk.SetHook(func(op vfstest.Op) error { return map[bool]error{true: syscall.EIO}[op.Verb == verb] })
+		err := h.put(false, h.all()...)
+		if _, stays := errors.AsType[SealWriteError](err); err == nil || stays {
+			t.Errorf("a failed %s gives %#v", verb, err)
+		}
+		h.disk.SetHook(nil)
+		check(t, h.s.FinishPack(t.Context(), h.s.Keys()[0]))
+		h.wantWhole("once the disk takes writes", h.others...)
+	}
+}

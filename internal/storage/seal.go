@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -32,18 +33,21 @@ func (f *File) Seal(ctx context.Context) (record Record, err error) {
 		}
 		if f.key.Kind == source.Pack && !f.readOnly {
 			if err := f.unpack(ctx); err != nil {
-				return SealWriteError{classify(err)}
+				return err
 			}
 		}
 		record, _ = f.Record()
 		record.Version = Version{f.stamp.Modified, f.stamp.Touched}
 		return nil
 	})
+	if failed, is := errors.AsType[SealWriteError](err); is && f.key.Kind == source.Pack {
+		err = failed.error
+	}
 	return record, err
 }
 
 // SealWriteError is a write that failed as a complete file was being sealed, and changed nothing. The pieces are still held, and
-// Seal may be tried again.
+// Seal may be tried again. A pack never gives one: the site waits for the files of a pack that stays open and whole.
 type SealWriteError struct{ error }
 
 func (e SealWriteError) Unwrap() error { return e.error }
