@@ -8,6 +8,8 @@ package hfproxy
 
 import (
 	"context"
+	"crypto/rand"
+	"io"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -55,6 +57,8 @@ type Mirror struct {
 	earlier map[string]convert.Served
 	// heldDigests has the SHA-256 that a job has worked out for each of its files, by key.
 	heldDigests sync.Map
+	// instance is what it answers at instancePath.
+	instance string
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -64,6 +68,7 @@ type Mirror struct {
 type timing struct {
 	heartbeat time.Duration // between signs of life to a client that waits
 	lookup    time.Duration // before a lookup is given up
+	missing   time.Duration // for which the hub may lack a file that it lists
 	earlyRate float64       // from which a file is sent as it arrives
 	hop       time.Duration // before a client that waits is told to ask again
 	branch    time.Duration // for which a branch is taken not to have moved
@@ -76,7 +81,7 @@ type timing struct {
 // Python gives up after 10 s of silence, and Node after 300 s without a final answer.
 var usualTiming = timing{
 	heartbeat: 3 * time.Second, lookup: 30 * time.Second, hop: 4 * time.Minute, branch: 5 * time.Second, earlyRate: earlyRate,
-	detail: 5 * time.Second, report: 2 * time.Second, drain: 5 * time.Second, nextRange: linger,
+	detail: 5 * time.Second, report: 2 * time.Second, drain: 5 * time.Second, nextRange: linger, missing: 30 * time.Second,
 }
 
 // New returns a mirror of a node's hub.
@@ -88,7 +93,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory), leads: newNameBook(), logged: newLogged(),
 	}
 	m.earlier, _ = convert.ServedFile(cfg.Data).Load() // There is usually none.
-	m.resumes = newResumes(m.ledger.admit)
+	m.resumes, m.instance = newResumes(m.ledger.admit), rand.Text()
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())
 	m.listings = newShares[question, answer](ctx, &m.workers)
@@ -118,13 +123,16 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (x *exchange) route(parts []string) error {
 	p := parsePlace(parts)
 	switch {
+	case x.r.URL.Path == instancePath:
+		_, _ = io.WriteString(x.w, x.instance) // The caller may have gone.
+		return nil
 	case p.asksListing(x.r.Method):
 		return x.serveAPI(p)
 	case p.api && p.verb == "xet-read-token":
 		return errNoXet
 	case x.postsQuestion(p, parts):
 		return x.relay(p)
-	case !reads(x.r.Method) || slices.Contains(parts, "xet-write-token"):
+	case mayChange(x.r):
 		return x.relayWrite(p)
 	case len(parts) > 1 && parts[0] == "webseed" && isHash(parts[1]):
 		return x.serveWebseed(parts[1], parts[2:])
