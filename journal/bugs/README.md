@@ -105,6 +105,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A refusal under a new name ended no grant](a-refusal-under-a-new-name-ended-no-grant.md)
 - [Another user's start freed a closed range](another-users-start-freed-a-closed-range.md)
 - [The endpoint waited for ever for a file that the hub lacks](the-endpoint-waited-for-a-file-that-the-hub-lacks.md)
+- [A pack whose seal had failed held up its files](a-failed-seal-held-up-a-packs-files.md)
 
 ## Found after 0.2.0
 
