@@ -17,4 +17,4 @@ A lookup of one object makes one more request.
 
 **Tests.** `TestAFileThatGrowsIsNeverDelivered` has four ways, five clocks and five kinds of ETag. Also `TestAFileThatStandsStillComesWhateverItsDate`, `TestAnObjectThatGrowsBetweenListsIsAwaitedWhateverItsDate`,
 `TestAVersionThatHasSettledIsNotWaitedForAgain` and `TestAnUploadInPartsHoldsUpEveryNameOfItsObject`.
-The store in `TestLogsThatKeepChangingHoldUpOnlyThoseWhoChooseThem` now gives old dates: with none, and a new ETag in every answer, its one steady object looked like a log too.
+The store in `TestLogsThatKeepChangingHoldUpOnlyThoseWhoChooseThem` now gives its steady object an old date, and its logs the present. With no date, and a new ETag in every answer, that object looked like a log too.

@@ -24,7 +24,7 @@ Each node asks whether its public repositories have been closed, at its start an
 A node that returns serves its files until its first answer, which usually takes under a second.
 
 **Tests.** `TestEveryHolderClosesARepositoryThatHasTurnedPrivate`, `TestFilesThatArriveAfterARepositoryHasTurnedPrivateFollowIt`, `TestAStartClosesTheOpenFilesOfAClosedRepository`,
-`TestEverySiteIsToldOnceThatANameHasTurnedPrivate`, `TestAnotherNodesRefusalClosesANameUnlessThisOneKnowsBetter`. `TestACrowdsRefusalIsAnnouncedOnceUnlessTheOriginHasRelented` leaves the new announcement out of its count.
+`TestEverySiteIsToldOnceThatANameHasTurnedPrivate`, `TestAnotherNodesRefusalClosesANameUnlessThisOneKnowsBetter`. `TestACrowdsRefusalIsAnnouncedOnceUnlessTheOriginHasRelented` counts the new announcement too.
 
 ## Two gaps in the fix
 

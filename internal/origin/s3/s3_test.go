@@ -163,6 +163,7 @@ func TestNoLookupJoinsObjectsOfTwoUploads(t *testing.T) {
 }
 
 func TestLogsThatKeepChangingHoldUpOnlyThoseWhoChooseThem(t *testing.T) {
+	t.Parallel()
 	var writes atomic.Int32
 	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
@@ -171,7 +172,11 @@ func TestLogsThatKeepChangingHoldUpOnlyThoseWhoChooseThem(t *testing.T) {
 			return
 		}
 		w.Header().Set("ETag", fmt.Sprintf(`"%d"`, writes.Add(1)))
-		w.Header().Set("Last-Modified", time.Unix(1e9, 0).UTC().Format(http.TimeFormat))
+		written := time.Unix(1e9, 0)
+		if strings.HasSuffix(r.URL.Path, ".log") {
+			written = time.Now()
+		}
+		w.Header().Set("Last-Modified", written.UTC().Format(http.TimeFormat))
 		w.Header().Set("Content-Length", "9")
 	}))
 	defer store.Close()

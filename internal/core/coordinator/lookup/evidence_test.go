@@ -217,11 +217,13 @@ func TestACrowdsRefusalIsAnnouncedOnceUnlessTheOriginHasRelented(t *testing.T) {
 	}
 	s.ask(withToken, 0)
 	s.origin(withToken, private("one"), nil)
-	s.refusals = s.refusals[:1] // The rest say that the name is private.
+	if len(s.refusals) != 2 || s.refusals[1].Extent != wire.RepoRefused {
+		t.Fatalf("once the name is known to be private, the site has been told %+v", s.refusals)
+	}
 	s.Refused(s.now, refusal)
 	s.Refused(s.now.Add(time.Second), refusal) // The origin may have said yes in another site.
 	s.RefusedRemotely(s.now.Add(time.Second), branch.Refusal(wire.RepoRefused))
-	if len(s.refusals) != 4 || s.toldSites {
+	if len(s.refusals) != 5 || s.toldSites {
 		t.Errorf("the site was told %d times in all, and another site's refusal went back: %v", len(s.refusals), s.toldSites)
 	}
 }
