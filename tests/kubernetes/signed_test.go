@@ -11,10 +11,11 @@ import (
 )
 
 func TestAVolumeOfASignedURLWithoutAnETagIsNotDownloadedAgainToBeMounted(t *testing.T) {
+	const weights = "\x02\x00\x00\x00\x00\x00\x00\x00{}" // A text under this name would be refused.
 	var requests atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		requests.Add(1)
-		_, _ = w.Write([]byte("weights"))
+		_, _ = w.Write([]byte(weights))
 	}))
 	t.Cleanup(server.Close)
 	k, n := newMachine(t)
@@ -26,7 +27,7 @@ func TestAVolumeOfASignedURLWithoutAnETagIsNotDownloadedAgainToBeMounted(t *test
 	k.Await("the download has ended", func() bool { return strings.Contains(list(n), "for 1 volume") })
 	before := requests.Load()
 	k.publish(r, codes.OK)
-	k.wantStep(r.TargetPath, "weights")
+	k.wantStep(r.TargetPath, weights)
 	if more := requests.Load() - before; more > 0 {
 		t.Errorf("the server got %d more requests", more)
 	}

@@ -145,10 +145,10 @@ func (g *Collector) Patrol(ctx context.Context) {
 	var guard sync.WaitGroup
 	defer guard.Wait()
 	guard.Go(func() { g.guardKept(ctx) })
-	guard.Go(func() { g.tidyCatalog(ctx) })
 	guard.Go(func() { g.cfg.Store.KeepIndex(ctx) })
 	guard.Go(func() { g.retryPacks(ctx) })
 	guard.Go(func() { g.holds.Guard(ctx, g.noteBadHold) })
+	evicted, tidied := g.evictedSome, make(chan struct{}, 1) // The first is nil while the catalog is being tidied.
 	for ctx.Err() == nil {
 		g.forgetEndedHolds()
 		pause := sweepPause
@@ -165,10 +165,20 @@ func (g *Collector) Patrol(ctx context.Context) {
 		} else if err != nil && ctx.Err() == nil {
 			g.cfg.Log.Warn("cannot keep the store within its limits", "error", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-g.nudge:
-		case <-time.After(pause):
+		for due := time.After(pause); due != nil; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-g.nudge:
+				due = nil
+			case <-due:
+				due = nil
+			case <-evicted:
+				evicted = nil
+				guard.Go(func() { g.tidyCatalog(ctx); tidied <- struct{}{} })
+			case <-tidied:
+				evicted = g.evictedSome
+			}
 		}
 	}
 }

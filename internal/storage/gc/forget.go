@@ -11,21 +11,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
-// tidyCatalog calls forgetEvicted after evictions, at most once for each sweepPause, until ctx ends.
+// tidyCatalog calls forgetEvicted, and then rests for sweepPause.
 func (g *Collector) tidyCatalog(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-g.evictedSome:
-		}
-		if err := g.onDuty(ctx, g.forgetEvicted); err != nil && ctx.Err() == nil {
-			g.cfg.Log.Warn("cannot remove the listing of an evicted release", "error", err)
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(sweepPause):
-		}
+	if err := g.onDuty(ctx, g.forgetEvicted); err != nil && ctx.Err() == nil {
+		g.cfg.Log.Warn("cannot remove the listing of an evicted release", "error", err)
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(sweepPause):
 	}
 }
 
