@@ -106,6 +106,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Another user's start freed a closed range](another-users-start-freed-a-closed-range.md)
 - [The endpoint waited for ever for a file that the hub lacks](the-endpoint-waited-for-a-file-that-the-hub-lacks.md)
 - [A pack whose seal had failed held up its files](a-failed-seal-held-up-a-packs-files.md)
+- [An idle daemon gained a goroutine](an-idle-daemon-gained-a-goroutine.md)
 
 ## Found after 0.2.0
 
