@@ -51,8 +51,8 @@ func checkCheckpoint(ctx context.Context, files []local.Addition, folder bool, f
 	return source.Shards{Holes: holes}, nil
 }
 
-// checkWritten fails with a kind of error if a process can still write to weights or an index. It returns the weights that have holes.
-// A file that is published alone counts as weights, whatever its name.
+// checkWritten fails with a kind of error if a process can still write to weights or an index. It returns the weights that have holes
+// or lack their end. A file that is published alone counts as weights, whatever its name.
 func checkWritten(ctx context.Context, files []local.Addition, isLone bool, kind errcode.Kind) (holes []string, _ error) {
 	var writers vfs.Writers
 	for _, f := range files {
@@ -67,7 +67,14 @@ func checkWritten(ctx context.Context, files []local.Addition, isLone bool, kind
 						"publish again once the save has closed the file, or leave the file out with --exclude", f.Path)
 				}
 			}
-			if isWeights && vfs.HasHoles(file, size) {
+			if !isWeights || size == 0 {
+				return nil
+			}
+			isCut, err := safetensors.IsCutZip(file, size)
+			if err != nil && !errors.Is(err, io.EOF) { // A file that shrinks is refused as one that has changed.
+				return vfs.Problem(err)
+			}
+			if isCut || vfs.HasHoles(file, size) {
 				holes = append(holes, f.Path)
 			}
 			return nil

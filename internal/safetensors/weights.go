@@ -1,8 +1,12 @@
 package safetensors
 
 import (
+	"bytes"
+	"encoding/binary"
+	"io"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -13,7 +17,9 @@ var (
 	// bareName has the names without an extension that mean weights. Orbax names its files by hashes, and Zarr by positions.
 	bareName = regexp.MustCompile(`^(weights|model|params|checkpoint[-_][0-9]+|[0-9a-f]{32}|[0-9]+(\.[0-9]+)+)$`)
 	// trainerState has the names under which trainers save other things in those formats.
-	trainerState = regexp.MustCompile(`^(optimizer|scheduler|scaler|sampler|rng_state|random_states|training_args|tokenizer)`)
+	trainerState = regexp.MustCompile(`^(optimizer|scheduler|scaler|sampler|rng_state|random_states|training_args|tokenizer|custom_checkpoint|data\.pt$)`)
+	// stateWord has the words that say so anywhere in the name of a file or a folder.
+	stateWord = regexp.MustCompile(`(^|[-_.])(optim|optimizers?|lr_scheduler|dataloader|(opt|extra|dl|recipe|trainer|training)_states?)($|[-_.0-9])`)
 )
 
 // IsWeights reports whether a file is named as one that has tensors, in any format.
@@ -24,5 +30,39 @@ func IsWeights(file string) bool {
 
 // IsModel reports whether a file has some of a model's own weights, and not only the state of its trainer.
 func IsModel(file string, size int64) bool {
-	return size > 0 && IsWeights(file) && !trainerState.MatchString(path.Base(file))
+	if size == 0 || !IsWeights(file) || trainerState.MatchString(path.Base(file)) {
+		return false
+	}
+	// The innermost name that says anything decides. One that says both, as Megatron's model_optim_rng.pt does, has both.
+	for _, name := range slices.Backward(strings.Split(strings.ToLower(file), "/")) {
+		if strings.Contains(name, "model") {
+			return true
+		} else if stateWord.MatchString(name) {
+			return false
+		}
+	}
+	return true
+}
+
+// IsCutZip reports whether a file begins as a zip archive, which torch, NumPy and Keras save, and lacks the record that is written last.
+// Only zeros may follow that record. It reads no directory, since a .distcp file is many archives in a row.
+func IsCutZip(file io.ReaderAt, size int64) (bool, error) {
+	const start, end, endSize, maxComment = "PK\x03\x04", "PK\x05\x06", 22, 1<<16 - 1
+	head := make([]byte, min(size, int64(len(start))))
+	if _, err := file.ReadAt(head, 0); err != nil || size == 0 || !strings.HasPrefix(start, string(head)) {
+		return false, err
+	}
+	tail := make([]byte, min(size, endSize+maxComment))
+	if _, err := file.ReadAt(tail, size-int64(len(tail))); err != nil {
+		return false, err
+	}
+	padding := len(bytes.TrimRight(tail, "\x00"))
+	for at := len(tail) - endSize; at >= 0; at-- {
+		if string(tail[at:at+len(end)]) == end {
+			if next := at + endSize + int(binary.LittleEndian.Uint16(tail[at+endSize-2:])); padding <= next && next <= len(tail) {
+				return false, nil
+			}
+		}
+	}
+	return true, nil
 }

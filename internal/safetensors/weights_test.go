@@ -1,6 +1,8 @@
 package safetensors
 
 import (
+	"archive/zip"
+	"bytes"
 	"strings"
 	"testing"
 )
@@ -10,12 +12,33 @@ func TestWeightsAreToldFromLogsAndFromATrainersState(t *testing.T) {
 		"model.safetensors u/pytorch_model-00001-of-00002.bin m.GGUF __3_0.distcp mp_rank_00_model_states.pt": {true, true},
 		"weights v.data-00000-of-00002 d/0123456789abcdef0123456789abcdef kernel/0.1":                         {true, true},
 		"optimizer.pt training_args.bin rng_state_3.pth random_states_0.pkl":                                  {true, false},
+		"mp_rank_00/model_optim_rng.pt model_and_optim/__0_0.distcp optim-adam/model.pt optimized.onnx":       {true, true},
+		"optimizer_0/__0_0.distcp optim_world_size_1_rank_0.pt extra_state_world_size_1_rank_0.pt data.pt":    {true, false},
+		"model/zero_pp_rank_0_mp_rank_00_optim_states.pt custom_checkpoint_0.pkl recipe_state.pt":             {true, false},
 		"config.json tokenizer.model train.log stdout nohup.out events.out.tfevents.17.host.4.0 w.bin/notes":  {false, false},
 	} {
 		for file := range strings.FieldsSeq(files) {
 			if got := [2]bool{IsWeights(file), IsModel(file, 1)}; got != want {
 				t.Errorf("that %s has tensors, and the model's, is %v", file, got)
 			}
+		}
+	}
+}
+
+func TestAZipIsCutUnlessItHasItsEnd(t *testing.T) {
+	var saved bytes.Buffer
+	archive := zip.NewWriter(&saved)
+	if _, err := archive.Create("archive/data.pkl"); err != nil || archive.SetComment("saved") != nil || archive.Close() != nil {
+		t.Fatal("the archive was not written")
+	}
+	whole := saved.String()
+	files := map[string]bool{whole: false, whole + whole: false, whole + "\x00\x00": false, "GGUF and more": false}
+	for size := 1; size < len(whole); size++ {
+		files[whole[:size]], files[whole+whole[:size]] = true, true
+	}
+	for file, want := range files {
+		if got, err := IsCutZip(strings.NewReader(file), int64(len(file))); got != want || err != nil {
+			t.Errorf("that %q is cut is %v, %v", file, got, err)
 		}
 	}
 }

@@ -84,4 +84,12 @@ func TestAStepThatLacksItsWeightsRetiresNoWholeOne(t *testing.T) {
 	}
 	step(begun("v5"), "v5", "has retired nothing, since team/policy@v5 has no weights", "v4", "v5")
 	step(begun("v6"), "v6", "has spared v4", "v4", "v6")
+
+	const start, end = "PK\x03\x04 tensors", "PK\x05\x06\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+	torch := func(last string) string {
+		return f.write(map[string][]byte{"a.pt": []byte(start + end), "b.pt": []byte(last)})
+	}
+	step(torch(start+end), "v7", "Unpublished v6 and v4", "v7")
+	step(torch(start), "v8", "has retired nothing, since team/policy@v8 has weights with holes, or", "v7", "v8")
+	step(torch(""), "v9", "has spared v7", "v7", "v9")
 }

@@ -95,7 +95,7 @@ func (r *retirement) moreWhole(ctx context.Context, live, due []wire.Binding) (s
 		return spared, nil
 	}
 	own := r.wholenessOf(files)
-	if err != nil || own == registry.Full {
+	if err != nil || own.IsFull() {
 		return spared, err
 	}
 	lacks := func(other wire.Binding) bool {
@@ -113,8 +113,10 @@ func (r *retirement) moreWhole(ctx context.Context, live, due []wire.Binding) (s
 	if all {
 		what = "has retired nothing"
 	}
-	if own.Unfilled > 0 {
-		why = "has weights with holes, like a file that was never filled"
+	if own.Weights && own.Unfilled > 0 {
+		why = "has weights with holes, or that are empty, cut short or without their .metadata"
+	} else if own.Weights {
+		why = "has a config.json without its weights"
 	}
 	if len(tags) > 0 {
 		r.notes = append(r.notes, fmt.Sprintf("--keep %s, since %s %s; check its save, and end older tags with `kettle unpublish` if it is right",
