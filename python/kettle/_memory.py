@@ -23,10 +23,10 @@ def _count_fork() -> None:
 os.register_at_fork(before=_count_fork)
 
 
-def create() -> int:
+def create(name: str = "kettle") -> int:
     """Return an empty memfd. Some builds of Python lack os.memfd_create."""
     libc = ctypes.CDLL(None, use_errno=True)
-    fd: int = libc.memfd_create(b"kettle", _MFD_CLOEXEC_AND_SEALING)
+    fd: int = libc.memfd_create(name.encode(), _MFD_CLOEXEC_AND_SEALING)
     if fd < 0:
         raise OSError(ctypes.get_errno(), "cannot make memory to share with Kettle")
     return fd

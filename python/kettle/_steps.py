@@ -19,6 +19,7 @@ from kettle._command import TIMED_OUT, KettleError, flags, letting_others_start,
 from kettle._exits import Guard, is_exiting, status_is_unheeded
 from kettle._layout import File, digest, lay_out
 from kettle._notices import Notices
+from kettle._parent import Debt, owe, owed
 from kettle._snapshot import Snapshot, Spares
 
 MAX_UNDER_WAY = 2
@@ -74,6 +75,7 @@ def publish_tensors(
     failed one raises it, and its own step goes on, since the others wait for that.
 
     In an exit handler, or a worker of a process pool, the call waits for the step.
+    A worker does not wait for one of several parts, whose failure its parent reports.
     """
     _guard.arm()
     if part is not None and not 1 <= part[0] <= part[1]:
@@ -92,6 +94,8 @@ def publish_tensors(
         # A signal handler's step is the later one, so this must not retire it.
         options = publish_options(part, None if step._overtaken else keep, timeout)
         step._upload = _Upload(name, options, layout, shards, snapshot, others)
+        if series.notices and status_is_unheeded():
+            step._debt = owe(_unfinished(step))
         series.unfinished.append(step)
         series.start()
     except BaseException as error:
@@ -99,7 +103,7 @@ def publish_tensors(
         raise
     finally:
         series.leave(step)
-    if is_exiting() or status_is_unheeded():
+    if is_exiting() or (status_is_unheeded() and not step._debt):
         step.wait()
     if series.notices:
         ledger.raise_unheard(before=step)
@@ -150,6 +154,7 @@ class Step:
         self._overtaken = False
         """Whether a signal handler has published in the middle of the call."""
         self._upload: _Upload | None = None
+        self._debt: Debt | None = None
         self._outcome: str | KettleError | None = None
         self._waiters: list[SimpleQueue[None]] = []
 
@@ -170,6 +175,8 @@ class Step:
         if isinstance(self._outcome, KettleError):
             with suppress(ValueError):
                 self._ledger.unheard.remove(self)
+            if self._debt:
+                self._debt.note(None)
             raise self._outcome
         return self._outcome
 
@@ -184,6 +191,8 @@ class Step:
             self._waiters.remove(waiter)
 
     def _end(self, outcome: str | KettleError) -> None:
+        if self._debt:
+            self._debt.note(outcome if isinstance(outcome, KettleError) else None)
         self._outcome = outcome
         for waiter in self._waiters[:]:
             waiter.put(None)
@@ -339,16 +348,20 @@ class _Ledger:
         Python has waited for the threads by now, unless that wait was interrupted.
         """
         lost = [
-            KettleError(1, f"{step.name} may not be published")
+            _unfinished(step)
             for series in [*self._series.values()]
             for step in series.unfinished[:]
             if not step.done()
         ]
-        errors = [*(step._outcome for step in self.unheard[:]), *lost]
+        errors = [*(step._outcome for step in self.unheard[:]), *lost, *owed()]
         failures = [error for error in errors if isinstance(error, KettleError)]
         for failure in failures:
             _complain(failure)
         return failures[0].code if failures else 0
+
+
+def _unfinished(step: Step) -> KettleError:
+    return KettleError(1, f"{step.name} may not be published")
 
 
 def _complain(error: KettleError) -> None:

@@ -18,8 +18,8 @@ import numpy as np
 
 PATIENCE = 50
 START = """
-import atexit, concurrent.futures, ctypes, multiprocessing, os, signal, subprocess
-import sys, threading, time
+import atexit, concurrent.futures, contextlib, ctypes, io, multiprocessing, os
+import signal, subprocess, sys, threading, time
 import kettle, numpy
 name, state = sys.argv[1], {"w": numpy.ones(9)}
 fork = multiprocessing.get_context("fork")
@@ -77,6 +77,27 @@ ends(2, "", "atexit.register(fails)")
 ends(0, "", "atexit.register(caught)")
 ends(0, "1", "atexit.register(works)")
 ends(3, "", "atexit.register(kettle.publish, '/no/such/folder', name + '@1')")
+
+POOL = """
+    def part(number, name=name, wait=False):
+        own = {f"w{number}": state["w"]}
+        step = kettle.publish_tensors(own, name + "@1", part=(number, 2))
+        with contextlib.suppress(kettle.KettleError):
+            wait and step.wait()
+    def both(*manner): part(1, *manner), part(2, *manner)
+    def in_pool(*tasks):
+        with concurrent.futures.ProcessPoolExecutor(1, fork) as pool:
+            for task in tasks: pool.submit(*task).result()
+    def daemonic(*task):
+        process = fork.Process(target=task[0], args=task[1:], daemon=True)
+        process.start(), process.join()
+    %s
+"""
+ends(0, "1", POOL % "in_pool([part, 1], [part, 2])")
+ends(0, "1", POOL % "daemonic(both)")
+ends(2, "", POOL % "in_pool([both, 'unlisted/name'])")
+ends(0, "", POOL % "in_pool([both, 'unlisted/name', True])")
+ends(1, "", POOL % "pool = fork.Pool(1); pool.apply(part, [1]); pool.terminate()")
 
 INTERRUPTED = """
     def last(*_):
