@@ -12,6 +12,8 @@ from typing import IO, Any
 
 TIMED_OUT = 5
 """The command's exit code for a wait that took too long."""
+LOG_PATIENCE = 1
+"""For how many seconds a line that cannot be printed holds up its command."""
 
 _starting = threading.RLock()
 """Delays another thread's fork, such as a data loader's, while a command is started.
@@ -69,6 +71,26 @@ class KettleError(Exception):
         return f"{self.message} (exit {self.code})"
 
 
+def log(line: str) -> None:
+    """Print to standard error, and wait only briefly for that.
+
+    A signal handler may have interrupted a write there, and then has the stream's lock
+    while it waits for a command. The line follows once the handler has ended.
+    """
+
+    def write() -> None:
+        with suppress(Exception):  # A broken log must not end the command.
+            print(line, end="", file=sys.stderr, flush=True)
+
+    writer = threading.Thread(target=write, daemon=False)
+    try:
+        writer.start()
+    except RuntimeError:  # Python refuses threads in an exit handler.
+        write()
+    else:
+        writer.join(LOG_PATIENCE)
+
+
 class Command:
     """A running command. It passes on what that reports, and keeps its last error."""
 
@@ -91,8 +113,7 @@ class Command:
             return
         with self._process.stderr as stderr:
             for line in stderr:
-                with suppress(Exception):  # A broken log must not end the command.
-                    print(line, end="", file=sys.stderr)
+                log(line)
                 if line.startswith("kettle: "):
                     self._error = line.removeprefix("kettle: ").strip()
 

@@ -6,7 +6,6 @@ make each change to shared state by one operation of a list or a dict.
 
 import itertools
 import os
-import sys
 import threading
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
@@ -15,7 +14,14 @@ from typing import Any
 
 from kettle import _memory
 from kettle._arrays import is_distributed
-from kettle._command import TIMED_OUT, KettleError, flags, letting_others_start, output
+from kettle._command import (
+    TIMED_OUT,
+    KettleError,
+    flags,
+    letting_others_start,
+    log,
+    output,
+)
 from kettle._exits import Guard, is_exiting, status_is_unheeded
 from kettle._layout import File, digest, lay_out
 from kettle._notices import Notices
@@ -365,8 +371,7 @@ def _unfinished(step: Step) -> KettleError:
 
 
 def _complain(error: KettleError) -> None:
-    with suppress(Exception):  # The log may be closed.
-        print(f"kettle: {error}", file=sys.stderr, flush=True)
+    log(f"kettle: {error}\n")
 
 
 _ledger = _Ledger()

@@ -119,6 +119,20 @@ ends(0, "last 1", INTERRUPTED % ("kettle._snapshot.Snapshot, 'fill'", STEP))
 ends(0, "last", INTERRUPTED % ("threading.Thread, 'start'", STEP))
 ends(0, "last", INTERRUPTED % ("subprocess, 'Popen'", "kettle.names('team')"))
 
+LOGGING = """
+    class Log(io.RawIOBase):  # The signal comes while its buffer is locked.
+        def writable(self): return True
+        def write(self, data):
+            if bytes(data) == b"loss":
+                signal.raise_signal(signal.SIGUSR1)
+            return len(data)
+    signal.signal(signal.SIGUSR1, lambda *_: %s)
+    sys.stderr = io.TextIOWrapper(io.BufferedWriter(Log()))
+    print("loss", end="", file=sys.stderr, flush=True)
+"""
+ends(0, "1", LOGGING % "works().wait()")
+ends(0, "", LOGGING % "(os.environ.update(PATH='/absent'), caught())")
+
 
 def killed(name: str, publish: str, forks: str) -> None:
     """Kill a program whose publish waits for a daemon, once it has forked."""

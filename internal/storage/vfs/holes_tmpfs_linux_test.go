@@ -1,0 +1,37 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+func TestHolesOnTmpfsOutlastAMappedRead(t *testing.T) {
+	const size = 4 << 20
+	fd, err := unix.MemfdCreate("weights", unix.MFD_CLOEXEC) // It is a file on tmpfs.
+	if err != nil {
+		t.Fatal(err)
+	}
+	file := os.NewFile(uintptr(fd), "weights")
+	defer file.Close()
+	if err := file.Truncate(size); err != nil || !HasHoles(file, size) {
+		t.Fatalf("a file that was never filled has no holes: %v", err)
+	}
+	mapping, err := unix.Mmap(fd, 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if slices.Max(mapping) != 0 || unix.Munmap(mapping) != nil {
+		t.Fatal("the holes were not read as zeros")
+	}
+	var bug error
+	if !HasHoles(file, size) {
+		bug = errors.New("the file passes for filled")
+	}
+	knownissue.Expect(t, bug)
+}
