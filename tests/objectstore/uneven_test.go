@@ -109,21 +109,81 @@ func TestAHolderOfUnevenPartsIsNotBlamedForWhatItsStoreSays(t *testing.T) {
 	on := func(n *cluster.Node) cluster.User {
 		return c.Me().With("KETTLE_DATA="+n.Data, "AWS_ENDPOINT_URL="+server.URL, "AWS_EC2_METADATA_DISABLED=true")
 	}
-	var bug error
 	for _, target := range []string{"s3://models/removed", server.URL + "/public/replaced"} {
 		changed.Store(false)
 		on(nodes[0]).Run(0, "kettle", "pull", target, "--to", t.TempDir())
 		changed.Store(true)
-		if got := on(nodes[1]).Start("kettle", "pull", target, "--to", t.TempDir(), "--timeout", "1m")(); got.Code != 0 {
-			if bug = fmt.Errorf("a peer has %s, but: %s", target, got.Stderr); !strings.Contains(got.Stderr, "sizes of the parts") {
-				t.Error(bug)
-			}
-		}
+		on(nodes[1]).Run(0, "kettle", "pull", target, "--to", t.TempDir(), "--timeout", "1m")
 		if status := nodes[1].Status(); strings.Contains(status, "shunned") {
 			t.Fatal(status)
 		}
 		changed.Store(false)
 		on(nodes[1]).Run(0, "kettle", "pull", target, "--to", t.TempDir())
 	}
+}
+
+func TestAPresignedObjectInPartsKeepsNoFlippedBit(t *testing.T) {
+	for name, sizes := range map[string][]int{
+		"the likeliest size": {5 << 20, 5 << 20, 1 << 20}, "another usual size": {6 << 20, 5 << 20}, "one part": {3 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if reads := pullPresigned(t, sizes...); reads > 1 {
+				t.Errorf("a sound object was read %d times", reads)
+			}
+		})
+	}
+}
+
+func TestAPresignedObjectInUnevenPartsCostsOneCopy(t *testing.T) {
+	var bug error
+	if reads := pullPresigned(t, 5<<20+1, 5<<20+7, 1<<20); reads > 1 {
+		bug = fmt.Errorf("a sound object was read %d times", reads)
+	}
 	knownissue.Expect(t, bug)
+}
+
+// pullPresigned pulls a sound object on two machines and after a restart, and returns how often that has read its start. It then pulls
+// one whose first read has a wrong byte.
+func pullPresigned(t *testing.T, sizes ...int) (reads int64) {
+	site := cluster.New(t, 0)
+	var content, sums []byte
+	for i, size := range sizes {
+		part := bytes.Repeat([]byte{byte(i)}, size)
+		sum := md5.Sum(part)
+		content, sums = append(content, part...), append(sums, sum[:]...)
+	}
+	var flip atomic.Bool
+	var asked atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), len(sizes)))
+		w.Header().Set("X-Amz-Request-Id", "1")
+		var first, last int64
+		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+		sent := content
+		if first == 0 && last > 1000 && flip.Swap(false) {
+			sent = bytes.Clone(content)
+			sent[1000]++
+		}
+		if first == 0 && last > 0 {
+			asked.Add(1)
+		}
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(sent))
+	}))
+	defer server.Close()
+	nodes := site.Serve(2)
+	pull := func(n *cluster.Node, object string) {
+		url := server.URL + "/models/" + object + "?X-Amz-Credential=me&X-Amz-Signature=right"
+		if got, err := os.ReadFile(n.Run(0, "kettle", "pull", "--data", n.Data, url, "--to", t.TempDir()).Stdout); !bytes.Equal(got, content) {
+			t.Errorf("%s has other bytes (%v)", object, err)
+		}
+	}
+	pull(nodes[0], "sound")
+	pull(nodes[1], "sound")
+	nodes[0].Restart()
+	pull(nodes[0], "sound")
+	reads = asked.Load()
+	flip.Store(true)
+	pull(nodes[0], "flipped")
+	pull(nodes[1], "flipped")
+	return reads
 }
