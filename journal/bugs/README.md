@@ -107,6 +107,11 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [The endpoint waited for ever for a file that the hub lacks](the-endpoint-waited-for-a-file-that-the-hub-lacks.md)
 - [A pack whose seal had failed held up its files](a-failed-seal-held-up-a-packs-files.md)
 - [An idle daemon gained a goroutine](an-idle-daemon-gained-a-goroutine.md)
+- [A signal handler's publish hung on the log](a-handlers-publish-hung-on-the-log.md)
+- [A mapped read hides holes on tmpfs](a-mapped-read-hides-holes-on-tmpfs.md)
+- [A pool with fewer workers than parts hung](a-pool-smaller-than-its-parts-hung.md)
+- [An unfinished torch save retired the last whole step](an-unfinished-torch-save-retired-the-last-whole-step.md)
+- [Ranks that are one call apart save nothing](ranks-one-call-apart-save-nothing.md)
 
 ## Found after 0.2.0
 
