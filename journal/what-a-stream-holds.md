@@ -26,3 +26,14 @@ Neither rejected design was built; these are arguments from the code.
 
 ## Speed
 
+`tests/streams/speed.py --layers 4`, 2.27 GB on four cores, alternating with b7b3db12. The machine's load average was over 100, and one build's times vary by a factor of two or more. "Kept" keeps every tensor, so all of its pages are new.
+
+| | Before: seconds | After: seconds | Before: daemon's CPU s/GiB | After |
+|---|---|---|---|---|
+| From a holder | 5.41, 2.24, 2.42 | 7.69, 3.75, 2.55 | 2.03, 1.81, 1.82 | 2.95, 2.33, 2.31 |
+| From the store | 1.57, 0.79, 0.67 | 0.99, 0.96, 0.96 | 0.57, 0.38, 0.36 | 0.51, 0.48, 0.58 |
+| Kept | 5.77, 3.26, 3.37 | 7.99, 12.98, 4.04 | 2.63, 2.10, 2.80 | 3.54, 3.93, 3.47 |
+
+The new build was slower in eight of nine pairs, and its daemon took about a quarter more CPU time. The check of the pages does not explain that: by itself it takes 14 µs for a MiB, or 0.015 s for a GiB.
+Against the commit just before this change, loads from a holder took 2.21 and 4.67 s before (1.75 and 2.94 CPU s/GiB), and 2.50 to 4.62 s after (2.36 to 2.95). So the noise is as large as the difference, and a cost
+is neither shown nor ruled out. It needs timing on an idle machine.

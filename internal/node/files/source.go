@@ -252,7 +252,8 @@ func (r *Release) fetch(files []*File, ended func(*File)) (left []*File, _ error
 	for i, f := range files {
 		unsealed[f.entry.Path], entries[i], turn = f, f.entry, min(turn, f.turn.Load())
 	}
-	defer r.holding.addFetch(&fetching{turn, cancel})()
+	fetched := r.holding.addFetch(&fetching{turn, cancel})
+	defer fetched()
 	r.Ranges.UsesChanged()
 	r.workers.Go(func() { // Nobody waits for the fetch once every file is closed.
 		for _, f := range files {
@@ -277,7 +278,9 @@ func (r *Release) fetch(files []*File, ended func(*File)) (left []*File, _ error
 	err := r.Host.Fetch(ctx, r.request, entries, update, func(e source.Entry, record storage.Record) error {
 		mu.Lock()
 		f := unsealed[e.Path]
-		delete(unsealed, e.Path)
+		if delete(unsealed, e.Path); len(unsealed) == 0 { // The call lasts until the loans end, but needs no more room.
+			fetched()
+		}
 		mu.Unlock()
 		returned := make(chan struct{})
 		_ = r.lend(newLoan(f, record.Root, record.SHA256), func() { close(returned) })
