@@ -3,7 +3,6 @@ package listings
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -63,7 +62,7 @@ func (g *gate) privateElsewhere(l source.Listing, e source.Entry, record storage
 // checkPrivate returns nil once the caller may have a file as far as its owners go. It retries temporary failures.
 func (p *Permit) checkPrivate(ctx context.Context, f File, waiting func(reason string)) error {
 	g, key := p.service.gate, f.Location.Key
-	if g.privateElsewhere(p.listing, f.Location.Entry, f.Record) {
+	if g.ledger.Vigil.Wait(); g.privateElsewhere(p.listing, f.Location.Entry, f.Record) {
 		if found, err := p.settle(ctx, f, waiting); err != nil || found == borrowed {
 			return err
 		}
@@ -146,13 +145,7 @@ func (p *Permit) needsNoSecret(ctx context.Context, loc source.Location) bool {
 		return false
 	}
 	loc.Confined = p.question.Target.Confined
-	body, err := p.service.cfg.Origin.Open(ctx, loc, "", loc.Key.Size-1, 1)
-	if err != nil {
-		return errcode.Is(err, errcode.Unranged) // It has begun to send the whole file.
-	}
-	defer body.Close()
-	_, err = io.ReadFull(body, make([]byte, 1))
-	return err == nil
+	return p.service.readFirstByte(ctx, loc, "") == nil
 }
 
 // served returns the pieces that the permit's own repository has served, given the source of each.
