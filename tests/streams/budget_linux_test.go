@@ -39,7 +39,7 @@ func TestEightRanksLoadMoreShardsThanTheDaemonHasDescriptors(t *testing.T) {
 	s.Settle()
 	var loaders []*loader
 	for rank := range ranks {
-		loaders = append(loaders, s.begin(n, count/2, "--rank", fmt.Sprint(rank, "/", ranks), "--layers", fmt.Sprint("0:", count)))
+		loaders = append(loaders, s.begin(n, 1, "--rank", fmt.Sprint(rank, "/", ranks), "--layers", fmt.Sprint("0:", count)))
 	}
 	for _, l := range loaders {
 		l.step()

@@ -26,6 +26,7 @@ func (s *site) publish() (publisher *cluster.Node) {
 func (s *site) joinAsWorker() *cluster.Node { return s.join(append([]string{"--spot"}, noDisk...)...) }
 
 func TestARetiredStepStaysUntilItsStreamEnds(t *testing.T) {
+	t.Parallel()
 	for name, onKeeper := range map[string]bool{"on a worker": false, "on a keeper": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 0, nil)
@@ -38,8 +39,10 @@ func TestARetiredStepStaysUntilItsStreamEnds(t *testing.T) {
 			l.step()
 			next, step := t.TempDir(), s.stored(publisher)
 			isStored := func(path string) bool { return slices.Contains(s.stored(publisher), path) }
-			s.Must(os.WriteFile(filepath.Join(next, "model.safetensors"), tinyShard(0), 0o644))
-			s.on(publisher).Run(0, "kettle", "publish", next, "team/policy@two", "--keep", "1")
+			for later := range 2 { // The step just before the newest is spared for a while anyway.
+				s.Must(os.WriteFile(filepath.Join(next, "model.safetensors"), tinyShard(later), 0o644))
+				s.on(publisher).Run(0, "kettle", "publish", next, fmt.Sprint("team/policy@later-", later), "--keep", "1")
+			}
 			if gone := slices.DeleteFunc(slices.Clone(step), isStored); len(gone) > 0 {
 				t.Errorf("the publisher has removed %s", gone)
 			}
@@ -69,6 +72,7 @@ func TestAHolderEvictsOnlyWhatNoStreamIsUsing(t *testing.T) {
 func (s *site) remove(n *cluster.Node) { s.on(n).Run(0, "kettle", "rm", model) }
 
 func TestAStreamGivesUpLaterShardsForOneThatLostItsHolder(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string]bool{"on one daemon": false, "across a restart": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, nil)
@@ -115,6 +119,7 @@ func TestAStreamOfAnUnpublishedTagSaysSo(t *testing.T) {
 }
 
 func TestAStoredCopyThatCannotBeOpenedIsPassedOver(t *testing.T) {
+	t.Parallel()
 	for holders := range 2 {
 		t.Run(fmt.Sprint(holders, " holders"), func(t *testing.T) {
 			s := newSite(t, holders, nil)
