@@ -22,7 +22,9 @@ would be fetched for each 64 MiB. So files have turns, in the order in which the
 
 The stream's later fetches make way too. A delivery asks for its next file at once, and a refused file only twice a second, so the rest of the model would have passed through the store in vain.
 
-Neither rejected design was built; these are arguments from the code.
+At first, files that had lost their holder together raced for the room. A later one could win, and then make way unread: in 2 of 18 runs the hub sent over 1.5 copies for one stream. Those files are now fetched in turn.
+
+The designs that were rejected at the start were not built; these are arguments from the code.
 
 ## Speed
 

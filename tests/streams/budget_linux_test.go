@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"os"
@@ -18,6 +19,9 @@ import (
 // tinyShard returns a safetensors file with one layer of 64 bytes.
 func tinyShard(layer int) []byte {
 	text := fmt.Appendf(nil, `{"%d.up":{"dtype":"U8","shape":[8,8],"data_offsets":[0,64]}}`, layer)
+	if layer >= 1000 { // These are among the first by name, and too large for a pack, whose files share a descriptor.
+		text = append(text, bytes.Repeat([]byte(" "), 300<<10)...)
+	}
 	return slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text, fmt.Appendf(nil, "%64d", layer))
 }
 
@@ -39,10 +43,10 @@ func TestEightRanksLoadMoreShardsThanTheDaemonHasDescriptors(t *testing.T) {
 	s.Settle()
 	var loaders []*loader
 	for rank := range ranks {
-		loaders = append(loaders, s.begin(n, 1, "--rank", fmt.Sprint(rank, "/", ranks), "--layers", fmt.Sprint("0:", count)))
+		loaders = append(loaders, s.begin(n, 2*count, "--pause-in-select", "--rank", fmt.Sprint(rank, "/", ranks), "--layers", fmt.Sprint("0:", count)))
 	}
 	for _, l := range loaders {
-		l.step()
+		l.step() // It has asked for the headers of many shards, and finished none.
 	}
 	open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.PID()))
 	if s.Must(err); len(open) > 256 {

@@ -21,6 +21,7 @@ parser.add_argument("--rank", default="0/1")
 parser.add_argument("--layers", default="0:1000")
 parser.add_argument("--pause", type=int)
 parser.add_argument("--pause-when-open", action="store_true")
+parser.add_argument("--pause-in-select", action="store_true")
 parser.add_argument("--timeout", type=float, default=90)
 options = parser.parse_args()
 rank, ranks = map(int, options.rank.split("/"))
@@ -28,6 +29,10 @@ layers = range(*map(int, options.layers.split(":")))
 
 
 def select(name: str, shape: tuple[int, ...]) -> Any:
+    global pause_in_select
+    if pause_in_select:
+        pause_in_select = False
+        pause(0)
     if int(name.split(".")[0]) not in layers:
         return None
     dim = int(name.endswith("down"))
@@ -47,10 +52,12 @@ def expect(so: bool, name: str) -> None:
 
 
 wanted, kept = {}, []
+pause_in_select = False
 for path in options.folder.glob("*.safetensors"):
     for name, array in load_file(path).items():
         if choice := select(name, array.shape):
             wanted[name] = array.take(range(*choice[1:]), choice[0]).tobytes()
+pause_in_select = options.pause_in_select
 try:
     pause(0)
     with kettle.open(options.target, timeout=options.timeout) as release:

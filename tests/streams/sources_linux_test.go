@@ -85,8 +85,9 @@ func TestAStreamGivesUpLaterShardsForOneThatLostItsHolder(t *testing.T) {
 				n.Boot()
 			}
 			finish(0, l)
-			if sent := float64(s.Hub.Sent(cluster.Site)) / size; sent > 2.5 {
-				t.Errorf("the hub sent %.2f copies for a pull and a stream", sent)
+			sent := float64(s.Hub.Sent(cluster.Site)) / size
+			if t.Logf("the hub sent %.2f copies for a pull and a stream", sent); sent > 2.5 {
+				t.Error("that is too many")
 			}
 		})
 	}

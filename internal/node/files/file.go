@@ -219,7 +219,7 @@ func (f *File) borrow(wait Wait) (*loan, error) {
 		s, isNew := f.beginSearch()
 		f.mu.Unlock()
 		if isNew {
-			f.release.startSearch(f)
+			f.release.startSearch(s, f)
 		}
 		if err := wait(s.done); err != nil {
 			return nil, err

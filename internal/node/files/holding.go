@@ -33,6 +33,8 @@ type holding struct {
 	mu      sync.Mutex // guards what follows
 	loans   map[*loan]bool
 	fetches map[*fetching]bool
+	// searches has those that reads have begun.
+	searches map[*search]*File
 	// past has the last loans of a published release that have ended. They cover the gap between two passes.
 	past []ranges.Use
 }
@@ -49,7 +51,7 @@ type madeWay struct{ done <-chan struct{} }
 func (madeWay) Error() string { return "an earlier file needs the room" }
 
 func newHolding(published bool) *holding {
-	h := &holding{published: published, loans: map[*loan]bool{}, fetches: map[*fetching]bool{}}
+	h := &holding{published: published, loans: map[*loan]bool{}, fetches: map[*fetching]bool{}, searches: map[*search]*File{}}
 	h.touch()
 	return h
 }
@@ -88,6 +90,35 @@ func (h *holding) addFetch(f *fetching) (remove func()) {
 		defer h.mu.Unlock()
 		delete(h.fetches, f)
 	}
+}
+
+func (h *holding) addSearch(s *search, f *File) (remove func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.searches[s] = f
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.searches, s)
+	}
+}
+
+// searchBefore returns the end of the last search that is under way for a file before some turn, or nil. A later file that was fetched
+// meanwhile could take the room, and then have to make way unread.
+func (h *holding) searchBefore(turn int64) (done <-chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var last int64
+	for s, f := range h.searches {
+		select {
+		case <-s.done:
+		default:
+			if other := f.turn.Load(); last < other && other < turn {
+				last, done = other, s.done
+			}
+		}
+	}
+	return done
 }
 
 // makeWay lets go of the room that later files have in the store, for a file that waits for room. A read of those finds a source again.

@@ -60,14 +60,18 @@ func (r *Release) Prepare(files []*File, ready func(*File, error)) {
 }
 
 // startSearch carries out the search that a read has begun, in the background.
-func (r *Release) startSearch(f *File) {
+func (r *Release) startSearch(s *search, f *File) {
 	r.closing.Lock()
 	defer r.closing.Unlock()
 	if err := r.ctx.Err(); err != nil {
 		_ = f.endSearch(nil, err)
 		return
 	}
-	r.workers.Go(func() { r.find([]*File{f}, func(*File) {}) })
+	remove := r.holding.addSearch(s, f)
+	r.workers.Go(func() {
+		defer remove()
+		r.find([]*File{f}, func(*File) {})
+	})
 }
 
 // find carries out the searches of some files, and calls ended after each.
@@ -251,6 +255,9 @@ func (r *Release) fetch(files []*File, ended func(*File)) (left []*File, _ error
 	unsealed, entries, turn := map[string]*File{}, make([]source.Entry, len(files)), int64(lastTurn)
 	for i, f := range files {
 		unsealed[f.entry.Path], entries[i], turn = f, f.entry, min(turn, f.turn.Load())
+	}
+	if done := r.holding.searchBefore(turn); done != nil {
+		return files, madeWay{done}
 	}
 	fetched := r.holding.addFetch(&fetching{turn, cancel})
 	defer fetched()
