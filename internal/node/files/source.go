@@ -60,14 +60,18 @@ func (r *Release) Prepare(files []*File, ready func(*File, error)) {
 }
 
 // startSearch carries out the search that a read has begun, in the background.
-func (r *Release) startSearch(f *File) {
+func (r *Release) startSearch(s *search, f *File) {
 	r.closing.Lock()
 	defer r.closing.Unlock()
 	if err := r.ctx.Err(); err != nil {
 		_ = f.endSearch(nil, err)
 		return
 	}
-	r.workers.Go(func() { r.find([]*File{f}, func(*File) {}) })
+	remove := r.holding.addSearch(s, f)
+	r.workers.Go(func() {
+		defer remove()
+		r.find([]*File{f}, func(*File) {})
+	})
 }
 
 // find carries out the searches of some files, and calls ended after each.
@@ -252,7 +256,11 @@ func (r *Release) fetch(files []*File, ended func(*File)) (left []*File, _ error
 	for i, f := range files {
 		unsealed[f.entry.Path], entries[i], turn = f, f.entry, min(turn, f.turn.Load())
 	}
-	defer r.holding.addFetch(&fetching{turn, cancel})()
+	if done := r.holding.searchBefore(turn); done != nil {
+		return files, madeWay{done}
+	}
+	fetched := r.holding.addFetch(&fetching{turn, cancel})
+	defer fetched()
 	r.Ranges.UsesChanged()
 	r.workers.Go(func() { // Nobody waits for the fetch once every file is closed.
 		for _, f := range files {
@@ -277,7 +285,9 @@ func (r *Release) fetch(files []*File, ended func(*File)) (left []*File, _ error
 	err := r.Host.Fetch(ctx, r.request, entries, update, func(e source.Entry, record storage.Record) error {
 		mu.Lock()
 		f := unsealed[e.Path]
-		delete(unsealed, e.Path)
+		if delete(unsealed, e.Path); len(unsealed) == 0 { // The call lasts until the loans end, but needs no more room.
+			fetched()
+		}
 		mu.Unlock()
 		returned := make(chan struct{})
 		_ = r.lend(newLoan(f, record.Root, record.SHA256), func() { close(returned) })
