@@ -127,7 +127,11 @@ func (n *Node) keysAt(ctx context.Context, f Addition) (context.Context, []sourc
 	}
 	if info, err := f.File.Stat(); key.Kind != source.URL || err == nil && info.Size() != key.Size {
 		return storage.WithPartSizes(ctx, func(ctx context.Context) ([]int64, error) {
-			return n.origin.PartSizes(ctx, location, address.Presigned)
+			sizes, err := n.origin.PartSizes(ctx, location, address.Presigned)
+			if why := errcode.From(err); why != nil && !why.Passing() { // The store does not tell them.
+				return nil, ctx.Err()
+			}
+			return sizes, err
 		}), keys, nil
 	}
 	file, err := storage.Describe(ctx, f.File, key.Size)

@@ -360,3 +360,23 @@ func TestTheNewestOfManyMirrorsGivesItsFileOnce(t *testing.T) {
 		t.Errorf("after %d downloads, got %q, %v", downloads.Load(), got, err)
 	}
 }
+
+func TestAMirrorThatIsBeingFilledIsNotPassedOnAnOlderOnesWord(t *testing.T) {
+	t.Parallel()
+	var requests atomic.Int64
+	var downloaded atomic.Bool
+	state := growing()
+	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		data, written := state()
+		if lags := requests.Add(1)%2 == 0; downloaded.Load() || lags {
+			data, written = make([]byte, 1000), time.Unix(1e9, 0)
+		} else {
+			downloaded.Store(isDownload(r))
+		}
+		w.Header().Set("Content-Type", "application/octet-stream")
+		http.ServeContent(w, r, "", written.Add(-3*time.Second), bytes.NewReader(data))
+	}) + "/m.bin"
+	if got, err := fetchURL(t, newClient(t, ""), url); !downloaded.Load() || err == nil && len(got) != 1000 {
+		t.Errorf("got %d bytes, %v; that the newer mirror sent its file is %v", len(got), err, downloaded.Load())
+	}
+}

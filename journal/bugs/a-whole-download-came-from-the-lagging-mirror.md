@@ -22,3 +22,5 @@ Found by: an independent test of the fix.
 - A server that dates every answer by a clock a few seconds off its own was taken for ever newer mirrors, and its file never came. A date that keeps pace with the server's time now leads to a second read, as the present time does.
   (`TestAFileThatIsDatedNowByAnotherClockComesIfItsBytesStandStill`)
 - After a download from the newest of many mirrors, the check went to an older one, and threw the file away. An older date is now no change if the lookup has met several. (`TestTheNewestOfManyMirrorsGivesItsFileOnce`)
+
+**A fault of a later fix.** To spare mirrors with many dates their extra copies, a download passed on one answer of an older mirror. An independent test then got a mirror that was being filled delivered cut in 18 of 36 pulls. That shortcut now needs a date that is over five minutes old. `TestAMirrorThatIsBeingFilledIsNotPassedOnAnOlderOnesWord` shows it.

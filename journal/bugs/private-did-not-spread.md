@@ -35,3 +35,5 @@ Found by: an independent test of the fix.
   The first second after a start, or after a long cut in the network, is not covered: nothing would end the wait of a node that is still cut off.
 - **Private, public and private again.** The site that had never seen the public spell announced nothing, and its old refusal was older than the other site's yes. Each private lookup now renews the date at the coordinator, which answers for the site.
   Announcing every private lookup would restart the long listings that members are fetching. (`TestASiteThatSawARepositoryPublicHearsThatItIsPrivateAgain`)
+
+**The simulation.** CI failed `TestAMachineThatReachesNothingGivesNoPrivateRelease`, because simulated nodes treated every refusal as false. The announcement that a private release is not public is true. They now accept exactly that, with no credential, and only in a scenario whose releases are private.

@@ -212,9 +212,11 @@ func (p *process) Recall(q wire.Question) {
 	p.later(diskDelay, func() { p.core.Send(&wire.Memory{Question: q, Listing: p.disk.listings[q]}) })
 }
 
-// Refused implements core.Host. The simulated hub refuses nobody.
+// Refused implements core.Host. The simulated hub refuses nobody, so all that a node may hear is that a private release is not public.
 func (p *process) Refused(r wire.Refusal) {
-	p.world.fail("%s heard of a refusal of %s", p.name, r.Target)
+	if closed := (wire.Refusal{Target: r.Target, Hub: r.Hub, Extent: wire.RepoRefused}); !p.world.Private || r != closed {
+		p.world.fail("%s heard of a refusal of %s", p.name, r.Target)
+	}
 }
 
 // Probe implements core.Host.

@@ -187,3 +187,26 @@ func pullPresigned(t *testing.T, sizes ...int) (reads int64) {
 	pull(nodes[1], "flipped")
 	return reads
 }
+
+// The likeliest size for two parts of this file is 8 MiB.
+func TestAFileInEvenPartsIsAddedThoughItsServerIgnoresPartNumbers(t *testing.T) {
+	c := cluster.New(t, 0)
+	part := bytes.Repeat([]byte{1}, 6<<20)
+	content, sum := bytes.Repeat(part, 2), md5.Sum(part)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", fmt.Sprintf(`"%x-2"`, md5.Sum(bytes.Repeat(sum[:], 2))))
+		w.Header().Set("X-Amz-Request-Id", "1")
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(content))
+	}))
+	defer server.Close()
+	file := filepath.Join(t.TempDir(), "added.bin")
+	if err := os.WriteFile(file, content, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	me := c.Me().With("KETTLE_DATA=" + c.Serve(1)[0].Data)
+	me.Run(0, "kettle", "add", file, "--url", server.URL+"/public/added.bin")
+	if err := os.WriteFile(file, append([]byte{2}, content[1:]...), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	me.Run(8, "kettle", "add", file, "--url", server.URL+"/public/other.bin")
+}

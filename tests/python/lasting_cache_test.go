@@ -85,7 +85,7 @@ func TestAnOfflineJobGetsNoOlderCommitFromAFolderThatItsCodeNames(t *testing.T) 
 	}
 	job("refused")
 	const read = "import sys, huggingface_hub as hub; hub.snapshot_download(sys.argv[1], local_dir=sys.argv[2], local_files_only=True)"
-	for name, how := range map[string]string{"Org/Model": "--include=*", "org/model": "--include=*.json"} {
+	for name, how := range map[string]string{"Org/Model": "--include=*", "org/model": "--stream"} {
 		if said := m.me.Run(1, "kettle", "run", how, "org/model", "--", m.python, "-c", read, name, local).Stderr; !strings.Contains(said, "not the file") {
 			t.Errorf("a job with %s that asks for %s says %s", how, name, said)
 		}

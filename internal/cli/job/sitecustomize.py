@@ -20,7 +20,6 @@ if TYPE_CHECKING:
     from typing import Any
 
 DOWNLOADS = ("hf_hub_download", "snapshot_download")
-WEIGHTS = (".safetensors", ".bin", ".gguf", ".pt", ".pth")
 USERS_OF_REFS = (*DOWNLOADS, "get_cached_repo_tree", "try_to_load_from_cache")
 
 
@@ -80,12 +79,13 @@ def check_local_dir(call: "Mapping[str, Any]", snapshot: str) -> None:
         return {os.path.relpath(path, folder) for path in found}
 
     local_dir = os.path.expanduser(str(call["local_dir"]))
+    streams = bool(os.environ.get("KETTLE_STREAM"))  # It holds no weights to compare.
     if call.get("filename"):
         paths = [os.path.join(call.get("subfolder") or "", call["filename"])]
     else:
         names = files_in(snapshot)
-        if not any(name.endswith(WEIGHTS) for name in os.listdir(snapshot)):  # Streamed
-            names.update(n for n in os.listdir(local_dir) if n.endswith(WEIGHTS))
+        if streams:
+            names.update(n for n in files_in(local_dir) if n.endswith(".safetensors"))
         paths = importlib.import_module("huggingface_hub.utils").filter_repo_objects(
             names,
             allow_patterns=call.get("allow_patterns"),
@@ -96,7 +96,8 @@ def check_local_dir(call: "Mapping[str, Any]", snapshot: str) -> None:
         if os.path.isfile(held):
             right = os.path.isfile(local) and filecmp.cmp(held, local, shallow=False)
         else:
-            right = noted_commit(local_dir, path) == os.path.basename(snapshot)
+            commit = os.path.basename(snapshot)
+            right = not streams or noted_commit(local_dir, path) == commit
         if not right:
             raise OSError(
                 local + " is not the file that this job holds, and the hub's client "

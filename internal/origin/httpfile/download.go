@@ -216,7 +216,7 @@ func (d *download) checkUnchanged() error {
 	}
 	now, size := d.describe()
 	switch date := httpclient.Modified(now); {
-	case d.mirrored && !fresh && date != "" && date < httpclient.Modified(sent): // That is one of the servers that lag.
+	case d.mirrored && httpclient.WrittenLongAgo(sent) && date != "" && date < httpclient.Modified(sent): // That is one of the servers that lag.
 		return nil
 	case size > d.got, differs(sent, now, "ETag") && d.keepsSaying(now, "ETag"):
 		return d.changedOnItsWay()
