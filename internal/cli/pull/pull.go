@@ -8,8 +8,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -539,7 +539,9 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	src.Root = s.Root
 	src.ID = s.ID
 	if f, ok := p.destination.(*folder); ok && !f.single && s.Entry.Key.Size > 0 {
-		src.beforeChange = func(existing fs.FileInfo, isRight func() bool) error { return f.beforeChange(s.Entry.Path, existing, isRight) }
+		src.beforeChange = func(existing fs.FileInfo, isRight func() bool) error {
+			return f.beforeChange(s.Entry.Path, existing, isRight)
+		}
 	} else if ok && !f.single && s.Entry.IsMarker() {
 		f.beforeMarker(s.Entry.Path)
 	}
