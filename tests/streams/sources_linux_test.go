@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -37,12 +36,9 @@ func TestARetiredStepStaysUntilItsStreamEnds(t *testing.T) {
 			}
 			l := s.begin(n, 20) // The first shards are closed by then.
 			l.step()
-			next, step := t.TempDir(), s.stored(publisher)
+			step := s.stored(publisher)
 			isStored := func(path string) bool { return slices.Contains(s.stored(publisher), path) }
-			for later := range 2 { // The step just before the newest is spared for a while anyway.
-				s.Must(os.WriteFile(filepath.Join(next, "model.safetensors"), tinyShard(later), 0o644))
-				s.on(publisher).Run(0, "kettle", "publish", next, fmt.Sprint("team/policy@later-", later), "--keep", "1")
-			}
+			s.retire(publisher)
 			if gone := slices.DeleteFunc(slices.Clone(step), isStored); len(gone) > 0 {
 				t.Errorf("the publisher has removed %s", gone)
 			}
