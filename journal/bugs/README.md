@@ -112,6 +112,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A pool with fewer workers than parts hung](a-pool-smaller-than-its-parts-hung.md)
 - [An unfinished torch save retired the last whole step](an-unfinished-torch-save-retired-the-last-whole-step.md)
 - [Ranks that are one call apart save nothing](ranks-one-call-apart-save-nothing.md)
+- [`add --url` refused a right file in even parts](add-refused-a-right-file-in-parts.md)
 
 ## Found after 0.2.0
 
