@@ -106,6 +106,11 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Another user's start freed a closed range](another-users-start-freed-a-closed-range.md)
 - [The endpoint waited for ever for a file that the hub lacks](the-endpoint-waited-for-a-file-that-the-hub-lacks.md)
 - [A pack whose seal had failed held up its files](a-failed-seal-held-up-a-packs-files.md)
+- [A slow stream stalls publishes](a-slow-stream-stalls-publishes.md)
+- [A spared step fails at a restart](a-spared-step-fails-at-a-restart.md)
+- [An expired URL waits in the second read](an-expired-url-waits-in-the-second-read.md)
+- [`--keep` takes a step that is only open](keep-takes-a-step-that-is-only-open.md)
+- [Rival pulls still mark a mix](rival-pulls-still-mark-a-mix.md)
 - [An idle daemon gained a goroutine](an-idle-daemon-gained-a-goroutine.md)
 - [A signal handler's publish hung on the log](a-handlers-publish-hung-on-the-log.md)
 - [A mapped read hides holes on tmpfs](a-mapped-read-hides-holes-on-tmpfs.md)
