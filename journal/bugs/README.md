@@ -118,6 +118,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An unfinished torch save retired the last whole step](an-unfinished-torch-save-retired-the-last-whole-step.md)
 - [Ranks that are one call apart save nothing](ranks-one-call-apart-save-nothing.md)
 - [`add --url` refused a right file in even parts](add-refused-a-right-file-in-parts.md)
+- [Two steps of the example had one loss](two-steps-had-one-loss.md)
 
 ## Found after 0.2.0
 
