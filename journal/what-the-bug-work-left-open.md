@@ -6,7 +6,7 @@ Independent tests of b7b3db12 found 27 bugs beyond the known ones. Tests of the 
 
 | Lead | What is known |
 |---|---|
-| Streams may be slower | They were slower than b7b3db12 in 8 of 9 pairs, with about 25% more of the daemon's CPU, on a machine with three times its load. `update.tensors` and `apply` of column slices take two to four times as long, since they copy. |
+| Streams may be slower | They were slower than b7b3db12 in 8 of 9 pairs, with about 25% more of the daemon's CPU, on 32 cores with a load of over 100. `update.tensors` and `apply` of column slices take two to four times as long, since they copy. |
 | Small files still come twice after some faults | A recorded run with splits and full disks passed the origin bound 33 times, and one with power cuts fetched 25 files twice. Neither record has been traced. A fetcher whose seal fails also costs second copies. |
 | A link with a short queue | It failed leases once, while it still brought bytes. Nobody has tried to repeat that. |
 | The simulation | It moves no queue within a call, and draws no shares, streams or aliases. |
