@@ -170,6 +170,8 @@ func remark(w sim.Workload, f sim.Figures) string {
 		return "never uploads again"
 	case w.Target.Resumed > 0:
 		return fmt.Sprintf("uploads again after %.1f s", f.Resumed.Seconds())
+	case f.Dropped > 0:
+		return fmt.Sprintf("%.2f copies into a rack, %.0f%% dropped", f.RackCopies, 100*f.Dropped)
 	case f.RackCopies > 0:
 		return fmt.Sprintf("%.2f copies into a rack", f.RackCopies)
 	case w.Target.MeanOverLast > 0:

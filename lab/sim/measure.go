@@ -21,6 +21,8 @@ type Figures struct {
 	Origin float64
 	// RackCopies is the most that entered any rack, over the size of the files that its machines asked for.
 	RackCopies float64
+	// Dropped is the share that was lost, of the bytes of pieces that were sent over links that drop.
+	Dropped float64
 	// Resignations counts the coordinators that gave way after the first pull, though no fault touched them.
 	Resignations int
 	// Messages is how many were sent while pulls were waiting, for each piece that a machine asked for.
@@ -63,6 +65,7 @@ func Measure(s Scenario, trace io.Writer) Figures {
 	f := Figures{Result: w.run(), world: w, Resignations: w.meter.resignations, Pulls: w.timePulls()}
 	f.Origin = float64(f.OriginBytes) / float64(w.size())
 	f.RackCopies = w.sites[0].rackCopies()
+	f.Dropped = float64(w.network.dropped) / float64(max(1, w.network.offered))
 
 	var messages int64
 	for _, count := range w.meter.messages {

@@ -26,6 +26,8 @@ const (
 type network struct {
 	machines map[wire.Addr]*machine
 	cuts     []*cut
+	// offered counts the bytes of pieces that were sent over links that drop, and dropped those that did not arrive.
+	offered, dropped int64
 }
 
 func newNetwork() network { return network{machines: map[wire.Addr]*machine{}} }
@@ -75,6 +77,8 @@ func (w *world) latency(from, to *machine) time.Duration {
 type pipe struct {
 	rate      int64
 	throttles []int64 // the rates that faults hold it to
+	// queue, if set, is the most traffic that may wait. The rest is dropped; see loss.go.
+	queue     time.Duration
 	busyUntil time.Duration
 	worked    time.Duration // for so long in all, by busyUntil
 }
@@ -102,21 +106,29 @@ func (w *world) burst(limit int64, pipes ...*pipe) (sent int64, through time.Dur
 	return sent, through
 }
 
+func (p *pipe) takes(bytes int64) time.Duration {
+	return time.Duration(bytes * int64(time.Second) / p.speed())
+}
+
 // enqueue adds bytes to the pipe's queue, and returns how long they take to get through.
 func (p *pipe) enqueue(now time.Duration, bytes int64) time.Duration {
-	takes := time.Duration(bytes * int64(time.Second) / p.speed())
+	takes := p.takes(bytes)
 	p.busyUntil = max(p.busyUntil, now) + takes
 	p.worked += takes
 	return p.busyUntil - now
 }
+
+// path returns the links between two machines, in the order in which a packet meets them.
+func path(from, to *machine) []*pipe { return append(crossing(from, to, &from.up), &to.down) }
 
 // send returns how long some bytes wait behind other traffic, on each link between two machines.
 func (w *world) send(from, to *machine, bytes int64) time.Duration {
 	if from == to {
 		return 0
 	}
-	var wait time.Duration
-	for _, p := range crossing(from, to, &from.up, &to.down) {
+	pipes := path(from, to)
+	wait := w.retransmission(bytes, pipes)
+	for _, p := range pipes {
 		wait += p.enqueue(w.now, bytes)
 	}
 	return wait

@@ -15,6 +15,8 @@ type Rack struct {
 	Nodes int
 	// In and Out are the link's rates.
 	In, Out int64
+	// Queue, if set, is how much traffic the link holds each way. It drops the rest.
+	Queue time.Duration
 	// Untold keeps the rack's name from its nodes.
 	Untold bool
 }
@@ -32,7 +34,7 @@ type rack struct {
 func (s *place) buildRacks() {
 	node := 0
 	for i, spec := range s.Racks {
-		r := &rack{in: pipe{rate: spec.In}, out: pipe{rate: spec.Out}, wanted: map[source.Key]bool{}}
+		r := &rack{in: pipe{rate: spec.In, queue: spec.Queue}, out: pipe{rate: spec.Out, queue: spec.Queue}, wanted: map[source.Key]bool{}}
 		r.In, r.Out = spec.In, spec.Out
 		if !spec.Untold {
 			r.name = fmt.Sprint("rack", i)

@@ -51,6 +51,8 @@ type Scenario struct {
 	ThinWindow int64
 	// Turn, if set, bounds what a connection sends before the next has its turn. Shorter turns are truer, and slower to simulate.
 	Turn int64
+	// Packet is the size of the packets on a path with a Rack.Queue. Zero means 1,500.
+	Packet int64
 	// Processors says what work costs each daemon.
 	Processors Processors
 	// Deadline, if set, ends the run once no pull waits, and fails it if one still does after so long.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/transport"
@@ -24,6 +25,8 @@ type socket struct {
 	// buffered counts the messages that wait in the send buffer, and drained is when the last will leave it.
 	buffered int
 	drained  time.Duration
+
+	congestion congestion
 }
 
 // Queued implements wire.Link.
@@ -39,7 +42,12 @@ func (l *link) roundTrip() time.Duration { return 2 * leastLatency(l.owner.machi
 // write sends up to limit bytes. It returns how many it sent, and when the connection can take more.
 func (l *link) write(limit int64) (sent int64, through time.Duration) {
 	w := l.owner.world
-	sent, through = w.burst(min(limit, cmp.Or(w.Turn, window)), crossing(l.owner.machine, l.peer, &l.owner.up, &l.peer.down)...)
+	limit = min(limit, cmp.Or(w.Turn, window))
+	if pipes := path(l.owner.machine, l.peer); slices.ContainsFunc(pipes, (*pipe).drops) {
+		sent, through = l.fly(limit, pipes)
+	} else {
+		sent, through = w.burst(limit, pipes...)
+	}
 	l.peer.countEntry(l.owner.machine, sent)
 	acknowledged := w.now + l.roundTrip()*time.Duration(sent)/window
 	l.owner.usage.windowBound += max(0, acknowledged-through)

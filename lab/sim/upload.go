@@ -81,6 +81,10 @@ func (l *link) upload() {
 		return
 	}
 	sent, through := l.write(sendable)
+	if sent == 0 { // All of it was dropped.
+		w.at(through, l.upload)
+		return
+	}
 	l.delivery.Sent += sent
 	l.owner.usage.sent += sent
 	l.peer.usage.received += sent

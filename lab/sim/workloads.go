@@ -108,7 +108,7 @@ func (s *Scenario) Stagger(over time.Duration) {
 // Workloads returns the rows of the simulated table. The seed decides the jitter, and who asks when.
 func Workloads(seed uint64) []Workload {
 	return slices.Concat(crowds(seed), fallingPorts(seed), queues(seed), lateJoiners(seed), scaledDown(seed),
-		racked(seed), longReleases(seed), unequalDemand(seed), massLoss(seed), partedReleases(seed), broadcasts(seed))
+		racked(seed), longReleases(seed), unequalDemand(seed), massLoss(seed), partedReleases(seed), broadcasts(seed), lossyRacks(seed))
 }
 
 // crowds has every machine of a site ask for one release.
