@@ -15,6 +15,9 @@ const (
 	minAskers  = 4
 	minPieces  = 16
 	maxHolders = 4
+	// Among more members or racks than these, trouble with some is certain, and the trees are deep.
+	maxMembers = 512
+	maxRacks   = 16
 	// A newcomer is taken in until the others have one part in lateShare of the pieces.
 	lateShare = 16
 	// answerTime is how long a suspect has to show that it is running, beyond twice the longest that any has taken.
@@ -108,7 +111,9 @@ func (b *broadcast) asks(h *availability.Holding) {
 	case h.Held().None() && b.underWay():
 		b.end("a machine asked late", h.Member.Addr)
 	default:
-		b.admit(h.Member)
+		if b.admit(h.Member); len(b.places) > maxMembers || len(b.racks) > maxRacks {
+			b.end("too many machines or racks asked", wire.Addr{})
+		}
 	}
 }
 
