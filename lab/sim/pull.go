@@ -214,8 +214,11 @@ func (p *process) Recall(q wire.Question) {
 
 // Refused implements core.Host. The simulated hub refuses nobody, so all that a node may hear is that a private release is not public.
 func (p *process) Refused(r wire.Refusal) {
-	if closed := (wire.Refusal{Target: r.Target, Hub: r.Hub, Extent: wire.RepoRefused}); !p.world.Private || r != closed {
-		p.world.fail("%s heard of a refusal of %s", p.name, r.Target)
+	closes := func(of *release) bool {
+		return of.listing.Private && r == wire.Refusal{Target: of.question.Target, Hub: of.question.Hub, Extent: wire.RepoRefused}
+	}
+	if !slices.ContainsFunc(p.world.releases, closes) {
+		p.world.fail("%s heard of a refusal of %s by the hub %q", p.name, r.Target, r.Hub)
 	}
 }
 

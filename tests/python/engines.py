@@ -7,6 +7,7 @@ engines.py save FOLDER, and then in a job: engines.py ACTION FOLDER
 
 import json
 import os
+import re
 import sys
 import tempfile
 from contextlib import closing
@@ -28,15 +29,19 @@ SMALL = {
     "num_attention_heads": 2,
     "num_key_value_heads": 1,
 }
+MATRICES = "self_attn.qkv_proj", "self_attn.o_proj", "mlp.gate_up_proj", "mlp.down_proj"
 LACKS = {
-    "no-norm": "1.input_layernorm",
-    "no-down": "1.mlp.down_proj",
-    "no-k": "1.self_attn.k_proj",
-    "no-v": "1.self_attn.v_proj",
-    "no-head": "lm_head",
-    "no-matrices": "proj",
+    "no-norm": ("1.input_layernorm", {"model.layers.1.input_layernorm.weight"}),
+    "no-down": ("1.mlp.down_proj", {"model.layers.1.mlp.down_proj.weight"}),
+    "no-k": ("1.self_attn.k_proj", {"model.layers.1.self_attn.qkv_proj.weight.k"}),
+    "no-v": ("1.self_attn.v_proj", {"model.layers.1.self_attn.qkv_proj.weight.v"}),
+    "no-head": ("lm_head", {"lm_head.weight"}),
+    "no-matrices": (
+        "proj",
+        {f"model.layers.{n}.{matrix}.weight" for n in (0, 1) for matrix in MATRICES},
+    ),
 }
-"""Steps of the Llama, and the tensors that each lacks."""
+"""Steps of the Llama, the tensors that each lacks, and vLLM's names for those."""
 action, folder = sys.argv[1], Path(sys.argv[2])
 
 
@@ -54,7 +59,7 @@ def save():
     for tag in "12":
         state = saved(tag, transformers.LlamaConfig(**SMALL))
         publish(state, f"{NAME}@{tag}", tag)
-    for tag, lack in LACKS.items():
+    for tag, (lack, _) in LACKS.items():
         publish({n: state[n] for n in state if lack not in n}, f"{NAME}@{tag}", "2")
     tied = transformers.LlamaConfig(**SMALL, tie_word_embeddings=True)
     for tag in "tied-1", "tied-2":
@@ -104,8 +109,8 @@ def fails(words, call, *arguments):
         call(*arguments)
     except (ValueError, RuntimeError) as error:
         assert words in str(error), error
-    else:
-        raise AssertionError(f"{arguments} gives no error about {words}")
+        return str(error)
+    raise AssertionError(f"{arguments} gives no error about {words}")
 
 
 def start_vllm():
@@ -236,8 +241,10 @@ def updates():
     update = serve(NAME)
     assert same(update(f"{NAME}@2"), want["2"])
     fails("may move", update, NAME)
-    for tag in LACKS:
-        fails("", update, f"{NAME}@{tag}")
+    for tag, (_, parameters) in LACKS.items():
+        message = fails(min(parameters), update, f"{NAME}@{tag}")
+        assert re.search("lacks all or part|were not initialized|did not load", message)
+        assert set(re.findall(r"[\w.]+\.weight[\w.]*", message)) == parameters, message
         assert same(update(f"{NAME}@1"), want["1"]), tag
     assert same(serve(folder / "tied-1", "auto")("team/tied@tied-2"), want["tied-2"])
 

@@ -1,6 +1,7 @@
 """A job under `kettle run --stream team/job team/bare`, whose names have moved since."""
 
 import os
+from glob import glob
 from pathlib import Path
 
 import kettle
@@ -22,5 +23,15 @@ for model in "team/job", str(held), str(snapshot):
     target = _engines.target_of(model, None)
     assert target and _job.is_streamed(target), model
     with kettle.open(target) as release:
-        assert dict(release.tensors())["w"].all(), model
+        files = _engines.choose_files(release, lambda at: glob(f"{at}/*.safetensors"))
+        assert files == ["model.safetensors"], files
+        tensors = dict(_engines.weights(release, files, lambda name: name == "unused"))
+        assert list(tensors) == ["w"] and tensors["w"].all(), model
 assert _engines.target_of(".", None) is None and not _job.is_streamed("team/other")
+with kettle.open("team/job") as release:
+    files = _engines.choose_files(release, lambda at: glob(f"{at}/part/*"))
+    assert files == ["part/model.safetensors"], files
+    assert dict(_engines.weights(release, files, lambda _: False)).keys() == {
+        "w",
+        "unused",
+    }
