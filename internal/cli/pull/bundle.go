@@ -111,16 +111,27 @@ func (p *Pull) placeNew(ctx context.Context, batch []bundled, dirs map[string]pa
 	if len(fresh) == 0 {
 		return left, nil
 	}
+	paths := make([]string, len(fresh))
+	for i, file := range fresh {
+		paths[i] = file.Entry.Path
+	}
 	var named []bundled
 	err := p.drafter.Make(ctx, drafts, func(drafted []*os.File) (changed []*os.File, _ error) {
-		for i, file := range fresh {
-			if err := p.destination.placeNew(file.Entry, func() error { return vfs.LinkOpen(drafted[i], dirs[file.dir].file, file.name) }); err == nil {
-				named = append(named, file)
-			} else if errors.Is(err, fs.ErrExist) {
-				left = append(left, file)
-			} else {
-				return nil, err
+		isTaken := func(i int) bool { return vfs.Exists(dirs[fresh[i].dir].file, fresh[i].name) }
+		err := p.changer()(ctx, paths, isTaken, func() error {
+			for i, file := range fresh {
+				if err := p.destination.placeNew(file.Entry, func() error { return vfs.LinkOpen(drafted[i], dirs[file.dir].file, file.name) }); err == nil {
+					named = append(named, file)
+				} else if errors.Is(err, fs.ErrExist) {
+					left = append(left, file)
+				} else {
+					return err
+				}
 			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
 		for _, dir := range dirs {
 			changed = append(changed, dir.file)

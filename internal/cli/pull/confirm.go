@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,7 +39,9 @@ var errNotAsPlaced = errors.New("it has other content now")
 // confirmation is the check of a pull's files at its end.
 type confirmation struct {
 	*Pull
-	// seen describes each file of the plan as it was when it was last found right.
+	// files are those of the plan that have been placed.
+	files []source.Entry
+	// seen describes each of them as it was when it was last found right.
 	seen      []vfs.Version
 	untouched untouchedFunc
 	found     *openFolders
@@ -46,14 +49,18 @@ type confirmation struct {
 
 // confirm checks every file, and makes all that leads to it durable. The result can check them again.
 func (p *Pull) confirm(ctx context.Context) (*confirmation, error) {
-	c := &confirmation{p, make([]vfs.Version, len(p.plan.Files)), p.custody.end(), newOpenFolders(finding)}
+	files := p.plan.Files
+	if len(p.empty.sealed) > 0 {
+		files = slices.DeleteFunc(slices.Clone(files), func(e source.Entry) bool { return p.placed[e.Path] == nil })
+	}
+	c := &confirmation{p, files, make([]vfs.Version, len(files)), p.custody.end(), newOpenFolders(finding)}
 	if err := c.look(ctx); err != nil {
 		return nil, err
 	}
 	// A folder or a file that was there already may be as new as a killed pull has left it.
 	var dirs []string
 	var last [2]string
-	for _, e := range p.plan.Files {
+	for _, e := range files {
 		if next := [2]string{dirOf(e.Path), dirOf(p.destination.contentPath(e))}; next != last {
 			last, dirs = next, append(dirs, filepath.Join(p.destination.dir(), next[0]), filepath.Join(p.destination.contentDir(), next[1]))
 		}
@@ -62,6 +69,11 @@ func (p *Pull) confirm(ctx context.Context) (*confirmation, error) {
 		return nil, vfs.Problem(err)
 	}
 	return c, c.look(ctx) // Those steps may have taken long.
+}
+
+// add has later looks cover a marker that confirm has left out.
+func (c *confirmation) add(e source.Entry) {
+	c.files, c.seen = append(c.files, e), append(c.seen, vfs.Version{})
 }
 
 // look fails unless every file is as it was placed. After the first call it reads only those that have changed.
@@ -76,8 +88,8 @@ func (c *confirmation) look(ctx context.Context) error {
 		lookers.Go(func() {
 			for first := taken.Add(run) - run; first < int64(len(c.seen)) && failed.Err() == nil; first = taken.Add(run) - run {
 				for _, i := range c.glanceAt(int(first), min(int(first+run), len(c.seen))) {
-					if err := c.lookFor(failed, c.plan.Files[i], &c.seen[i]); err != nil {
-						fail(c.explain(c.plan.Files[i], err))
+					if err := c.lookFor(failed, c.files[i], &c.seen[i]); err != nil {
+						fail(c.explain(c.files[i], err))
 					}
 				}
 			}
@@ -167,7 +179,7 @@ func (c *confirmation) glanceAt(first, end int) (others []int) {
 	_, inFolder := c.destination.(*folder)
 	buffer, release := storage.PackBuffer(pack.MaxFileSize + 1)
 	defer release()
-	for files := c.plan.Files; first < end; {
+	for files := c.files; first < end; {
 		rel, next := dirOf(files[first].Path), first
 		if inFolder && len(files) >= pack.MinFiles {
 			_ = c.found.use(c.destination.dir(), rel, func(dir parent) error { // Whoever looks again says what is wrong.
@@ -187,9 +199,9 @@ func (c *confirmation) glanceAt(first, end int) (others []int) {
 	return others
 }
 
-// isRight reports whether the file at an index of the plan is small, and is in its directory as it was placed.
+// isRight reports whether the file at an index is small, and is in its directory as it was placed.
 func (c *confirmation) isRight(dir parent, index int, buffer []byte) bool {
-	e := &c.plan.Files[index]
+	e := &c.files[index]
 	name := path.Base(e.Path)
 	if !pack.FitsSize(e.Key.Size) {
 		return false

@@ -74,8 +74,8 @@ type Source struct {
 	// Waiting, if set, is called while another pull is copying the same file to the same path.
 	Waiting func()
 
-	// beforeChange, if set, is called before the path may get other content. IsRight hashes what is there now.
-	beforeChange func(existing fs.FileInfo, isRight func() bool) error
+	// change, if set, calls do, which gives the path another inode. Existing describes what the path has now, and isRight hashes that.
+	change func(existing fs.FileInfo, isRight func() bool, do func() error) error
 	// readers are the other users whom a new private inode must let in.
 	readers []int
 	// path is the file's in its release. OneOfMany is set if the pull has so many files that their claims would slow it.
@@ -174,12 +174,6 @@ func (f parent) place(ctx context.Context, src Source, name string) (Method, err
 		return "", errcode.New(errcode.Disk,
 			"a folder is in the way; move it, use --prune if an earlier revision left it, or choose another target")
 	}
-	if src.beforeChange != nil && (existing == nil || !os.SameFile(existing, info)) {
-		isRight := func() bool { return f.holds(ctx, src, name) || ctx.Err() != nil } // A comparison that is cut short changes nothing.
-		if err := cmp.Or(src.beforeChange(existing, isRight), ctx.Err()); err != nil {
-			return "", err
-		}
-	}
 	switch {
 	case existing != nil && os.SameFile(existing, info) && src.mayKeepLink(info):
 		_ = os.Remove(src.Handoff) // If the node removed it later, that would move the change time.
@@ -255,14 +249,28 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 	if !errors.Is(err, errNoReflink) {
 		return Reflink, err
 	}
-	if src.mayLink(info) && len(readers) == 0 && f.take(src, info, name) {
-		err := src.File.Sync() // for its link count and permissions
-		if err == nil {
-			f.stampNew(src, name, info)
+	var taken bool
+	if src.mayLink(info) && len(readers) == 0 && f.mayTake(src, info) {
+		if err := f.replace(ctx, src, name, func() error { taken = f.take(src, name); return nil }); err != nil {
+			return "", err
 		}
-		return HardLink, err
 	}
-	return f.copyOnce(ctx, src, name)
+	if !taken {
+		return f.copyOnce(ctx, src, name)
+	}
+	if err = src.File.Sync(); err == nil { // for its link count and permissions
+		f.stampNew(src, name, info)
+	}
+	return HardLink, err
+}
+
+// replace calls do, which gives a name to src's content. Every way to place a file ends here.
+func (f parent) replace(ctx context.Context, src Source, name string, do func() error) error {
+	if src.change == nil {
+		return do()
+	}
+	existing, _ := f.root.Lstat(name)
+	return src.change(existing, func() bool { return f.holds(ctx, src, name) }, do)
 }
 
 // needsNoClaim reports whether a file, which info describes, is copied here in less time than a claim would take.
@@ -436,11 +444,12 @@ func (f parent) write(ctx context.Context, src Source, name string, fill func(dr
 	if stampable {
 		src.custody.take(src.path, draft)
 	}
-	if draftName != "" {
-		err = f.root.Rename(draftName, name)
-	} else {
-		err = f.link(draft, name)
-	}
+	err = f.replace(ctx, src, name, func() error {
+		if draftName != "" {
+			return f.root.Rename(draftName, name)
+		}
+		return f.link(draft, name)
+	})
 	if err == nil {
 		err = vfs.Sync(draft, f.file) // The draft has a new link count.
 	}
@@ -491,9 +500,9 @@ func (f parent) link(file *os.File, name string) error {
 	return f.root.Rename(temp, name)
 }
 
-// take renames the hard link that the node has made for us into place, and reports whether it did. It declines a link
-// that we could not read, or could never remove from a sticky folder such as /tmp.
-func (f parent) take(src Source, file fs.FileInfo, name string) bool {
+// mayTake reports whether the node has made a hard link for us that will do. It declines one that we could not read,
+// or could never remove from a sticky folder such as /tmp.
+func (f parent) mayTake(src Source, file fs.FileInfo) bool {
 	link := src.Handoff
 	linked, err := os.Lstat(link)
 	if err != nil || !os.SameFile(linked, file) || unix.Access(link, unix.R_OK) != nil {
@@ -504,11 +513,13 @@ func (f parent) take(src Source, file fs.FileInfo, name string) bool {
 		return false
 	}
 	mayRemove := []uint32{0, dir.Uid, file.Sys().(*syscall.Stat_t).Uid}
-	if dir.Mode&unix.S_ISVTX != 0 && !slices.Contains(mayRemove, uint32(os.Geteuid())) {
-		return false
-	}
+	return dir.Mode&unix.S_ISVTX == 0 || slices.Contains(mayRemove, uint32(os.Geteuid()))
+}
+
+// take renames that link into place, and reports whether it did.
+func (f parent) take(src Source, name string) bool {
 	src.custody.take(src.path, src.File) // The node links no file that has a writer.
-	return unix.Renameat(unix.AT_FDCWD, link, int(f.file.Fd()), name) == nil
+	return unix.Renameat(unix.AT_FDCWD, src.Handoff, int(f.file.Fd()), name) == nil
 }
 
 func tempName() string { return ".kettle-" + rand.Text() }

@@ -61,13 +61,13 @@ func (l leftover) isIn(ctx context.Context, file *os.File, size int64) (bool, er
 }
 
 // prune removes the leftovers under dir that are unmodified, and the folders that this empties.
-func prune(ctx context.Context, dir string, leftovers []leftover) (removed, modified []string, err error) {
+func prune(ctx context.Context, dir string, change changeFunc, leftovers []leftover) (removed, modified []string, err error) {
 	gone := make([]bool, len(leftovers))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, l := range leftovers {
 		group.Go(func() (err error) {
-			gone[i], err = l.removeIfUnmodified(ctx, dir)
+			gone[i], err = l.removeIfUnmodified(ctx, dir, change)
 			if err != nil && ctx.Err() == nil {
 				err = vfs.Problem(fmt.Errorf("pruning %q from %s: %w", l.path, dir, err))
 			}
@@ -88,7 +88,7 @@ func prune(ctx context.Context, dir string, leftovers []leftover) (removed, modi
 	return removed, modified, nil
 }
 
-func (l leftover) removeIfUnmodified(ctx context.Context, dir string) (removed bool, err error) {
+func (l leftover) removeIfUnmodified(ctx context.Context, dir string, change changeFunc) (removed bool, err error) {
 	parent, err := openExisting(dir, path.Dir(l.path))
 	if err != nil {
 		return errors.Is(err, fs.ErrNotExist), ignoreAbsent(err)
@@ -107,11 +107,19 @@ func (l leftover) removeIfUnmodified(ctx context.Context, dir string) (removed b
 	if same, err := l.isIn(ctx, file, before.Size()); err != nil || !same {
 		return false, err
 	}
-	after, err := parent.root.Lstat(name)
-	if err != nil || !os.SameFile(before, after) || !after.ModTime().Equal(before.ModTime()) {
-		return errors.Is(err, fs.ErrNotExist), ignoreAbsent(err)
+	isThere := func() (bool, error) {
+		after, err := parent.root.Lstat(name)
+		return err == nil && sameVersion(before, after), err
 	}
-	if err := ignoreAbsent(parent.root.Remove(name)); err != nil {
+	err = change(ctx, []string{l.path}, func(int) bool { same, _ := isThere(); return !same }, func() (err error) {
+		if removed, err = isThere(); removed {
+			err = parent.root.Remove(name)
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err != nil || !removed {
 		return false, err
 	}
 	parent.removeStamp(name)

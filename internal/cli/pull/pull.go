@@ -93,6 +93,7 @@ type Pull struct {
 	custody  custody
 	hashers  *storage.Readers
 	drafter  *storage.Drafter
+	empty    emptyFiles // of the attempt under way
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
@@ -125,6 +126,7 @@ const settlePause = 2 * time.Second
 // local.ErrUnreachable, it may be called again, and goes on with the same commit.
 func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 	p.node = node
+	defer p.empty.close()
 	for {
 		var result Result
 		err := p.attempt(ctx, node)
@@ -469,16 +471,15 @@ func placingLimit() int { return max(min(descriptors.PassedFiles()/4, maxPlacing
 
 // fetch delivers each wanted file as soon as the node has sealed it, and the empty ones last.
 func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error {
-	var empty emptyFiles
-	defer empty.close()
-	if err := p.fetchAllBut(ctx, remote, want, &empty); err != nil {
+	p.empty.close()
+	if err := p.fetchAllBut(ctx, remote, want); err != nil {
 		return err
 	}
-	return p.placeEmpty(ctx, &empty, remote.Listing.Private)
+	return p.placeEmpty(ctx)
 }
 
 // fetchAllBut delivers the wanted files that have content, and collects the empty ones.
-func (p *Pull) fetchAllBut(ctx context.Context, remote *local.Pull, want []int, empty *emptyFiles) error {
+func (p *Pull) fetchAllBut(ctx context.Context, remote *local.Pull, want []int) error {
 	placing, ctx := errgroup.WithContext(ctx)
 	placing.SetLimit(placingLimit())
 	large := semaphore.NewWeighted(maxPlacing)
@@ -496,7 +497,7 @@ func (p *Pull) fetchAllBut(ctx context.Context, remote *local.Pull, want []int, 
 		placing.Go(func() error {
 			defer remote.Done(s)
 			if s.Entry.Key.Size == 0 {
-				empty.add(s, file)
+				p.empty.add(s, file)
 				return nil
 			}
 			defer func() { _ = file.Close() }()
@@ -538,12 +539,11 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	src.Taken = s.Taken
 	src.Root = s.Root
 	src.ID = s.ID
-	if f, ok := p.destination.(*folder); ok && !f.single && s.Entry.Key.Size > 0 {
-		src.beforeChange = func(existing fs.FileInfo, isRight func() bool) error {
-			return f.beforeChange(s.Entry.Path, existing, isRight)
+	if f, ok := p.destination.(*folder); ok && f.markers != nil && !s.Entry.IsMarker() {
+		src.change = func(existing fs.FileInfo, isRight func() bool, do func() error) error {
+			f.noteRivals(existing)
+			return f.change(ctx, []string{s.Entry.Path}, func(int) bool { return isRight() }, do)
 		}
-	} else if ok && !f.single && s.Entry.IsMarker() {
-		f.beforeMarker(s.Entry.Path)
 	}
 	src.Waiting = func() {
 		p.waitNote.Do(func() { p.observer.Note("Another pull is copying some of the files to this folder; waiting for it.") })
@@ -610,14 +610,13 @@ func (p *Pull) finish(ctx context.Context) (Result, error) {
 		result.Path = filepath.Join(result.Path, p.plan.Files[0].Path)
 	}
 	checked, err := p.confirm(ctx)
-	if f, ok := p.destination.(*folder); ok && !f.single && errcode.Is(err, errcode.Changed) {
-		f.unmark()
-	}
 	if err == nil {
 		p.sweep()
 		err = p.destination.finish(ctx)
 	}
-	if err == nil && p.request.Prune { // On a disk that merges names, a leftover may have been one of ours.
+	if f, ok := p.destination.(*folder); ok && err == nil && p.needsMarking(f) {
+		err = p.mark(ctx, f, checked)
+	} else if err == nil && p.request.Prune { // On a disk that merges names, a leftover may have been one of ours.
 		err = checked.look(ctx)
 	}
 	return result, err
@@ -628,9 +627,13 @@ func (p *Pull) finish(ctx context.Context) (Result, error) {
 func (p *Pull) identify() (id manifest.Hash, oneFile bool, err error) {
 	target := p.request.Target
 	release := make([]manifest.ReleaseEntry, 0, len(p.plan.Files))
+	markers := map[string]*local.Sealed{}
+	for i, s := range p.empty.sealed {
+		markers[s.Entry.Path] = &p.empty.sealed[i]
+	}
 	for _, e := range p.plan.Files {
-		s, ok := p.placed[e.Path]
-		if !ok {
+		s := cmp.Or(p.placed[e.Path], markers[e.Path])
+		if s == nil {
 			return id, false, errcode.New(errcode.Corrupt, "the node finished without %q", e.Path)
 		}
 		if p.listed == 1 && (p.request.namesFile() || target.ID == s.ID) {

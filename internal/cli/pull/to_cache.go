@@ -222,6 +222,6 @@ func (j judge) Prune(dir string, files map[string][]source.Key) (kept []string, 
 	for path, keys := range files {
 		leftovers = append(leftovers, leftover{path: path, keys: keys})
 	}
-	_, kept, err = prune(j.ctx, dir, leftovers)
+	_, kept, err = prune(j.ctx, dir, unmarked, leftovers)
 	return kept, err
 }

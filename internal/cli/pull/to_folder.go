@@ -57,8 +57,8 @@ type folder struct {
 	doubtful bool
 	// before has the names of the folder's records from before the lookup.
 	before []string
-	// markers is empty until the folder is opened.
-	markers oldMarkers
+	// markers is nil until the folder is opened, and for a single file.
+	markers *markers
 }
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
@@ -230,7 +230,7 @@ func (f *folder) clearWay(ctx context.Context) error {
 		}
 		return !needed[l.path]
 	})
-	removed, _, err := prune(ctx, f.path, blocking)
+	removed, _, err := prune(ctx, f.path, f.change, blocking)
 	noteAbout(f.observer, removed, "Removed files of an earlier revision that were in the way")
 	return err
 }
@@ -246,7 +246,7 @@ func (f *folder) takeBack(ctx context.Context) error {
 		return nil
 	}
 	earlier, _ := f.leftovers(f.records())
-	removed, _, err := prune(ctx, f.path, slices.DeleteFunc(earlier, func(l leftover) bool {
+	removed, _, err := prune(ctx, f.path, f.change, slices.DeleteFunc(earlier, func(l leftover) bool {
 		_, written := f.written.Load(l.path)
 		return !written || !l.isKnown()
 	}))
@@ -272,7 +272,7 @@ func (f *folder) place(e source.Entry, put func() (Method, error)) (Method, erro
 }
 
 func (f *folder) placeNew(e source.Entry, link func() error) error {
-	if err := errors.Join(f.dropHubNotes(e), f.markers.removeAbove(e.Path)); err != nil {
+	if err := f.dropHubNotes(e); err != nil {
 		return err
 	}
 	err := link()
@@ -341,9 +341,6 @@ func (f *folder) finish(ctx context.Context) error {
 	if f.single {
 		return nil
 	}
-	if err := f.restoreMarkers(); err != nil {
-		return vfs.Problem(err)
-	}
 	dir, err := openExisting(f.path, ".")
 	if err != nil {
 		return vfs.Problem(err)
@@ -362,7 +359,7 @@ func (f *folder) finish(ctx context.Context) error {
 	noteAbout(f.observer, unknown, "An earlier revision left files in this folder. No pull recorded their content, so --prune leaves them")
 	doubtful := f.mayBeLater(earlier, records)
 	if f.prune && !doubtful {
-		removed, modified, err := prune(ctx, f.path, earlier)
+		removed, modified, err := prune(ctx, f.path, f.change, earlier)
 		if err != nil {
 			return err
 		}
