@@ -6,6 +6,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/node/call"
+	"github.com/kettle-swarm/kettle/internal/node/listings"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -29,8 +30,9 @@ func (n *Node) siteContacts(ctx context.Context, site string) []wire.Addr {
 
 // tellCalls passes on a change of coordinator, or of session. It runs on the loop.
 func (n *Node) tellCalls(node *core.Node) {
-	coordinator, _ := node.Coordinator()
+	coordinator, isolated := node.Coordinator()
 	n.calls.Observe(coordinator, node.Sessions())
+	n.listings.Observe(listings.Site{Session: node.Sessions(), Isolated: isolated, Seceded: node.Seceded()})
 }
 
 // Ask implements gc.Host.

@@ -21,7 +21,6 @@ Each node asks whether its public repositories have been closed, at its start an
 | **Ask the coordinator, which asks four members and each site** | Chosen. Every node that was there has the record, so a few will do. |
 
 **Cost.** One small call for each node with public repositories, every 15 to 22 s, and at most 20 a second for a site. A start reads the whole catalog once, in the background.
-A node that returns serves its files until its first answer, which usually takes under a second.
 
 **Tests.** `TestEveryHolderClosesARepositoryThatHasTurnedPrivate`, `TestFilesThatArriveAfterARepositoryHasTurnedPrivateFollowIt`, `TestAStartClosesTheOpenFilesOfAClosedRepository`,
 `TestEverySiteIsToldOnceThatANameHasTurnedPrivate`, `TestAnotherNodesRefusalClosesANameUnlessThisOneKnowsBetter`. `TestACrowdsRefusalIsAnnouncedOnceUnlessTheOriginHasRelented` counts the new announcement too.
@@ -31,8 +30,8 @@ A node that returns serves its files until its first answer, which usually takes
 Found by: an independent test of the fix.
 
 - **A holder that was paused** sent its files to a waiting stranger half a second after it resumed, and the receiver kept them as public. A node whose round is 20 s late now holds back its pieces, deliveries and word on owners until it has asked,
-  for five seconds at most. Refusing the pieces would have sent honest pulls to the origin. (`TestANodeThatWasPausedGivesOutNothingUntilItHasAskedAgain`)
-  The first second after a start, or after a long cut in the network, is not covered: nothing would end the wait of a node that is still cut off.
+  for five seconds at most. Refusing the pieces would have sent honest pulls to the origin. (`TestANodeThatWasAwayGivesOutNothingUntilItHasAskedAgain`)
+  The first second after a start, or after a long cut in the network, was [covered later](a-returning-holder-served-private-files.md).
 - **Private, public and private again.** The site that had never seen the public spell announced nothing, and its old refusal was older than the other site's yes. Each private lookup now renews the date at the coordinator, which answers for the site.
   Announcing every private lookup would restart the long listings that members are fetching. (`TestASiteThatSawARepositoryPublicHearsThatItIsPrivateAgain`)
 

@@ -63,6 +63,40 @@ func TestEveryHolderClosesARepositoryThatHasTurnedPrivate(t *testing.T) {
 	}
 }
 
+// A paused member makes the holder's question to its site take seconds, which is time enough for a pull.
+func TestAHolderThatRestartsGivesOutNothingBeforeItHasAskedItsSite(t *testing.T) {
+	for name, ask := range map[string]func(c *cluster.Cluster, holder, peer *cluster.Node, bait string) bool{
+		"a pull there": func(c *cluster.Cluster, holder, _ *cluster.Node, bait string) bool {
+			return pulls(c, holder, "", bait).Code == 0
+		},
+		"a peer's pull": func(c *cluster.Cluster, _, peer *cluster.Node, bait string) bool {
+			return pulls(c, peer, "", bait).Code == 0
+		},
+		"a peer's range": func(c *cluster.Cluster, _, peer *cluster.Node, bait string) bool {
+			status, _ := get(c, peer.URL+"/"+bait+"/resolve/main/"+lootName, "Range: bytes=0-99")
+			return status == http.StatusPartialContent
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bait := listsShardOf(public, "thief/bait", lootName)
+			c := cluster.New(t, 0, public, bait)
+			c.Inject(hub.Fault{Kind: hub.RemoveFile, Path: lootName})
+			nodes := c.Serve(5)
+			holder := nodes[4]
+			pullOK(c, holder, "", public.Name)
+			holder.Stop()
+			c.Hub.SetAccess(public.Name, hub.Private, token)
+			awaitRefusal(c, nodes[0], "", public.Name)
+			nodes[3].Pause()
+			holder.Boot()
+			c.Await("the holder is back", func() bool { return strings.Contains(holder.Status(), `"members":5,`) })
+			if ask(c, holder, nodes[0], bait.Name) {
+				t.Error("a stranger has the file")
+			}
+		})
+	}
+}
+
 func TestASiteThatSawARepositoryPublicHearsThatItIsPrivateAgain(t *testing.T) {
 	c := cluster.New(t, 0, private)
 	member, holder := c.Serve(2)[1], remoteNode(c)

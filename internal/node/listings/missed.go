@@ -23,7 +23,7 @@ const (
 	// minMissedPeriod is the least time between two rounds of a node's questions. Each member adds missedCost to that of a large site.
 	minMissedPeriod = 15 * time.Second
 	missedCost      = 50 * time.Millisecond
-	// A round that is late by overdue shows a pause. With the period, that stays under the minute in which a repository must close.
+	// A round that is late by overdue shows a pause or a cut. With the period, that stays under the minute in which a repository must close.
 	overdue = 20 * time.Second
 	// witnesses is how many members the coordinator asks. It picks others every minMissedPeriod.
 	witnesses = 4
@@ -31,39 +31,84 @@ const (
 	witnessTime = 2 * time.Second
 )
 
-// catchUp starts to close the repositories whose refusals this node has missed. It runs on the loop, and has a worker only during a round.
+// rounds is the state of those questions. The loop owns it.
+type rounds struct {
+	// again is set if the round that is running is to be followed by another at once.
+	running, again bool
+	next           *time.Timer
+	retry          time.Duration
+	site           Site
+}
+
+// Site is a node's place in its site.
+type Site struct {
+	// Session numbers its sessions with a coordinator.
+	Session int
+	// Isolated and Seceded are as in [core.Node].
+	Isolated, Seceded bool
+}
+
+// watchForMissed starts to close the repositories whose refusals this node has missed.
+func (s *Service) watchForMissed() {
+	s.rounds = rounds{retry: missedCost, site: Site{Isolated: true}}
+	vigil := &s.gate.ledger.Vigil
+	vigil.Watch(func() { s.loop.Post(s.catchUp) })
+	if !s.cfg.Listen.IsValid() { // An embedded node starts for each command, and its one user can read its store.
+		vigil.CaughtUp(time.Now(), overdue)
+	}
+	s.loop.Post(s.catchUp)
+}
+
+// Observe is called on the loop after each turn.
+func (s *Service) Observe(site Site) {
+	was := s.rounds.site
+	if s.rounds.site = site; site == was {
+		return
+	}
+	vigil := &s.gate.ledger.Vigil
+	if was.Seceded { // The node may have met the other side.
+		vigil.Lapse()
+	}
+	if !site.Isolated {
+		vigil.InReach()
+	}
+}
+
+// catchUp begins a round, or has one follow that which is under way. It runs on the loop, and has a worker only during a round.
 func (s *Service) catchUp() {
-	var round func(retry time.Duration)
-	round = func(retry time.Duration) {
-		ctx, members := s.loop.Context(), s.core.View().Members
-		s.loop.Work(func() {
-			s.gate.reviewed.Do(s.gate.reviewCatalog)
-			period := max(minMissedPeriod, time.Duration(members)*missedCost)
-			vigil := &s.gate.ledger.Vigil
-			vigil.Expect(overdue)
-			began := time.Now()
-			asked := s.askMissed(ctx)
-			if asked {
-				vigil.CaughtUp(began)
+	r := &s.rounds
+	if r.again = r.running; r.running {
+		return
+	} else if r.running = true; r.next != nil {
+		r.next.Stop()
+	}
+	ctx, members, isolated, began := s.loop.Context(), s.core.View().Members, r.site.Isolated, time.Now()
+	period := max(minMissedPeriod, time.Duration(members)*missedCost)
+	s.loop.Work(func() {
+		s.gate.reviewed.Do(s.gate.reviewCatalog)
+		open := s.gate.openNames()
+		answered := s.askMissed(ctx, open) && (!isolated || len(open) == 0)
+		caughtUp := answered && s.gate.ledger.Vigil.CaughtUp(began, period+period/2+overdue)
+		s.loop.Post(func() {
+			if r.running = false; r.again && !caughtUp {
+				period = time.Millisecond
+			} else if caughtUp {
+				r.retry = missedCost
+			} else {
+				period, r.retry = r.retry, min(2*r.retry, time.Second+time.Duration(members)*missedCost)
 			}
-			if vigil.Expect(period + period/2 + overdue) {
-				period = missedCost
-			} else if !asked {
-				period, retry = retry, min(2*retry, time.Second+time.Duration(members)*missedCost)
-			}
-			time.AfterFunc(period+rand.N(period/2), func() {
+			r.next = time.AfterFunc(period+rand.N(period/2), func() {
 				if ctx.Err() == nil {
-					s.loop.Post(func() { round(retry) })
+					s.loop.Post(s.catchUp)
 				}
 			})
 		})
-	}
-	round(missedCost)
+	})
 }
 
 // askMissed is one round. It reports whether there was a coordinator to ask, if one was needed.
-func (s *Service) askMissed(ctx context.Context) (asked bool) {
-	open, byHub := s.gate.openNames(), map[string][]source.Owner{}
+func (s *Service) askMissed(ctx context.Context, open map[ledger.Subject]source.Target) (asked bool) {
+	byHub := map[string][]source.Owner{}
 	for everyone, target := range open {
 		byHub[s.hubOf(target)] = append(byHub[s.hubOf(target)], everyone.Name)
 	}

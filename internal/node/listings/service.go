@@ -123,6 +123,7 @@ type Service struct {
 	// helping has the subjects of those that are made for others, and witnessed the latest that it has been told of. The loop owns both.
 	helping   [][16]byte
 	witnessed []wire.Compare
+	rounds    rounds
 }
 
 // Open reads what the node remembers of access. The caller must call Connect before the loop runs.
@@ -148,7 +149,7 @@ func (s *Service) Connect(c Core, names Names, kept Kept) {
 	s.gate.pins = kept.Pins
 	s.loop.Post(func() { s.InTurn(func() { s.gate.closeAdditions(kept) }) })
 	call.Handle(s.cfg.Calls, s.findClosed)
-	s.loop.Post(s.catchUp)
+	s.watchForMissed()
 }
 
 // Lookups is the part of core.Host that is about listings.

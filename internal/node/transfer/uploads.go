@@ -20,7 +20,7 @@ type uploads struct {
 // Upload implements swarm.Host.
 func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 	sl := u.openFiles.slots[piece.Key]
-	if u.openFiles.private.Vigil.Defer(func() { u.openFiles.loop.Post(func() { u.uploadDeferred(to, piece, sl) }) }) {
+	if u.openFiles.private.Vigil.Defer(to.Peer(), func() { u.openFiles.loop.Post(func() { u.uploadDeferred(to, piece, sl) }) }) {
 		return
 	}
 	if arriving := sl.assemblies.relays.Find(piece.Index); arriving != nil { // A relay ends only once its piece is held, or lost.

@@ -1,34 +1,67 @@
 package access
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-func TestANodeThatWasPausedGivesOutNothingUntilItHasAskedAgain(t *testing.T) {
+func TestANodeThatWasAwayGivesOutNothingUntilItHasAskedAgain(t *testing.T) {
+	for name, away := range map[string]func(*Vigil){
+		"it has started": func(*Vigil) {},
+		"it was paused": func(v *Vigil) {
+			v.CaughtUp(time.Now(), time.Minute)
+			if time.Sleep(time.Minute - 1); v.Defer(netip.AddrPort{}, nil) {
+				t.Error("it is behind before its time")
+			}
+			time.Sleep(time.Second)
+		},
+		"its side has met another": func(v *Vigil) {
+			v.CaughtUp(time.Now(), time.Minute)
+			time.Sleep(time.Second)
+			v.Lapse()
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var v Vigil
+			var asked, resumed int
+			v.Watch(func() { asked++ })
+			before, peer := time.Now(), netip.MustParseAddrPort("10.0.0.1:1")
+			away(&v)
+			if !v.Defer(peer, func() { resumed++ }) || asked != 1 {
+				t.Fatalf("%s: it does not hold back a file and ask", name)
+			}
+			if before != time.Now() && (v.CaughtUp(before, time.Minute) || resumed > 0) {
+				t.Errorf("%s: an earlier answer has counted", name)
+			}
+			if !v.CaughtUp(time.Now(), time.Minute) || v.Defer(peer, nil) {
+				t.Errorf("%s: a new answer has not counted", name)
+			}
+			if time.Sleep(2 * maxBehind); resumed != 1 {
+				t.Errorf("%s: the request was resumed %d times", name, resumed)
+			}
+		})
+	}
+}
+
+func TestANodeThatIsCutOffHoldsUpEachAskerOnceAndAgainWhenItReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var v Vigil
-		var resumed bool
-		resume := func() { resumed = true }
-		v.Expect(time.Minute)
-		before := time.Now()
-		if time.Sleep(time.Minute); v.Defer(resume) {
-			t.Fatal("it is behind before its time")
+		v.Watch(func() {})
+		wait := func() time.Duration {
+			began := time.Now()
+			v.Wait()
+			return time.Since(began)
 		}
-		if time.Sleep(time.Second); !v.Expect(time.Minute) || !v.Defer(resume) {
-			t.Fatal("it has not noticed the pause")
+		if first, second := wait(), wait(); first != maxBehind || second != 0 {
+			t.Errorf("with nobody to ask, a user waits for %v and then %v", first, second)
 		}
-		if v.CaughtUp(before); resumed {
-			t.Error("an answer from before the pause has counted")
+		if !v.Defer(netip.MustParseAddrPort("10.0.0.1:1"), func() {}) {
+			t.Error("a peer from beyond the cut does not wait")
 		}
-		if v.CaughtUp(time.Now()); !resumed || v.Defer(resume) {
-			t.Error("a new answer has not counted")
-		}
-		time.Sleep(time.Hour)
-		woke := time.Now()
-		if v.Wait(); time.Since(woke) != maxBehind {
-			t.Errorf("with nobody to ask, it has waited for %v", time.Since(woke))
+		if v.InReach(); wait() != maxBehind {
+			t.Error("the user does not wait for the site that is in reach again")
 		}
 	})
 }
