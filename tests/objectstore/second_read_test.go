@@ -14,24 +14,18 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAURLThatExpiresInTheSecondReadSaysSo(t *testing.T) {
 	n := cluster.New(t, 0).Serve(1)[0]
-	// A busy machine may repeat a request of the first read, or run out of time in it. Such a pull shows nothing.
-	var bug error
-	for timeout := 12 * time.Second; bug == nil && timeout < time.Minute; timeout *= 2 {
-		r, refused := pullUntilTheSecondRead(t, n, timeout)
-		if t.Logf("exit %d: %s", r.Code, r.Stderr); refused && r.Code == timedOut && !strings.Contains(r.Stderr, "new URL") {
-			bug = fmt.Errorf("the pull waits for %v, and does not say that its URL has expired", timeout)
-		}
+	r, refused := pullUntilTheSecondRead(t, n)
+	if !refused || r.Code != 4 || !strings.Contains(r.Stderr, "new URL") {
+		t.Errorf("the store has refused: %v; exit %d: %s", refused, r.Code, r.Stderr)
 	}
-	knownissue.Expect(t, bug)
 }
 
 // pullUntilTheSecondRead pulls an object in uneven parts by a URL that expires when the object's start is asked for again.
-func pullUntilTheSecondRead(t *testing.T, n *cluster.Node, timeout time.Duration) (_ cluster.Result, refused bool) {
+func pullUntilTheSecondRead(t *testing.T, n *cluster.Node) (_ cluster.Result, refused bool) {
 	var content, sums []byte
 	for i, size := range []int{5*mib + 1, 5*mib + 7, mib} {
 		part := bytes.Repeat([]byte{byte(i)}, size)
@@ -52,7 +46,7 @@ func pullUntilTheSecondRead(t *testing.T, n *cluster.Node, timeout time.Duration
 		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(content))
 	}))
 	defer server.Close()
-	url := fmt.Sprint(server.URL, "/models/", timeout, "?X-Amz-Credential=me&X-Amz-Signature=right")
-	r := n.Start("kettle", "pull", "--data", n.Data, url, "--to", t.TempDir(), "--timeout", timeout.String())()
+	url := server.URL + "/models/uneven?X-Amz-Credential=me&X-Amz-Signature=right"
+	r := n.Start("kettle", "pull", "--data", n.Data, url, "--to", t.TempDir(), "--timeout", "2m")()
 	return r, reads.Load() > 1
 }

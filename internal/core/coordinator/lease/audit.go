@@ -267,11 +267,13 @@ func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 }
 
 // auditStatus tells those who wait for a doubted file what is being done.
-func (n *need) auditStatus() string {
+func (p *plan) auditStatus(n *need) string {
 	const looking = "the pieces do not add up to the origin's digest; the site is looking for the wrong one"
 	switch problem, verdict := n.watch.audit.problem, n.watch.audit.verdict; {
 	case verdict != nil:
 		return verdict.status()
+	case n.origin == nil && len(p.leasesOf[n.Key]) == 0: // That ends a pull whose URL has expired.
+		return looking + ", but " + wire.NoOrigin
 	case n.pause != nil:
 		return looking + ", but " + n.pause.String()
 	case problem != nil:

@@ -77,7 +77,7 @@ func (p *plan) hopeless(n *need) bool {
 // obstacle returns why a file is not moving, or nothing.
 func (p *plan) obstacle(n *need) string {
 	if n.doubted() {
-		return n.auditStatus()
+		return p.auditStatus(n)
 	}
 	absent := n.All().Difference(n.tally.Once)
 	if absent.None() {
