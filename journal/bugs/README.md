@@ -119,6 +119,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [Ranks that are one call apart save nothing](ranks-one-call-apart-save-nothing.md)
 - [`add --url` refused a right file in even parts](add-refused-a-right-file-in-parts.md)
 - [Two steps of the example had one loss](two-steps-had-one-loss.md)
+- [A returning holder served what had turned private](a-returning-holder-served-private-files.md)
 
 ## Found after 0.2.0
 
