@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
@@ -20,7 +21,8 @@ func (sites Sites) Place(name string) int {
 }
 
 // Suppliers picks the members that the site at some [Sites.Place] should take a file from. Each site starts further along the
-// holders, so that their ports share the load. The choice is stable, so that connections across the distance stay warm.
+// holders, so that their ports share the load. The choice is stable, and the same for all the files that the same members have sealed,
+// so that connections across the distance stay warm.
 func Suppliers(f *availability.File, place int) []wire.Supplier {
 	var suppliers []wire.Supplier
 	uncovered := f.Tally().Once.Clone()
@@ -34,7 +36,7 @@ func Suppliers(f *availability.File, place int) []wire.Supplier {
 			})
 		}
 	}
-	for _, h := range rotated(f.Tally().Sealed, place*spareSuppliers) {
+	for _, h := range rotated(lastInLine(f.Tally().Sealed, (place+1)*spareSuppliers), place*spareSuppliers) {
 		consider(h)
 	}
 	for _, h := range rotated(f.Holdings, place*spareSuppliers) {
@@ -43,6 +45,17 @@ func Suppliers(f *availability.File, place int) []wire.Supplier {
 		}
 	}
 	return suppliers
+}
+
+// lastInLine returns up to so many holdings, of the members that are the least likely to coordinate.
+func lastInLine(holdings []*availability.Holding, count int) (last []*availability.Holding) {
+	later := func(a, b *availability.Holding) int { return cmp.Compare(b.Member.Rank, a.Member.Rank) }
+	for _, h := range holdings {
+		if at, _ := slices.BinarySearchFunc(last, h, later); at < count {
+			last = slices.Insert(last, at, h)[:min(len(last)+1, count)]
+		}
+	}
+	return last
 }
 
 // rotated returns a list that begins so many places further on, and wraps round.
