@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
-	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -32,7 +31,7 @@ type savings struct {
 
 // importer is one member's record of imports.
 type importer struct {
-	// tried are the suppliers of its first few leases.
+	// tried are its first few suppliers. One comes twice if a trial found no other.
 	tried []wire.Addr
 	// partner is the supplier that served it last, or last with a delta. It is zero after a failure.
 	partner wire.Addr
@@ -69,7 +68,7 @@ func (s *savings) observe(l *lease, ret wire.Return) {
 		record.partner = l.From
 		record.delta = ret.Delta
 	}
-	if len(record.tried) < maxTried {
+	if len(record.tried) < maxTried && (l.trial || !slices.Contains(record.tried, l.From)) {
 		record.tried = append(record.tried, l.From)
 	}
 	s.importers[l.to.Addr] = record
@@ -91,50 +90,15 @@ func (s *savings) onTrial(h *availability.Holding) bool {
 	return len(record.tried) < maxTried && (begun || len(s.importers) < uplink.MinSlots)
 }
 
-// chooseSupplier returns the node of another site from which a member takes a lease. Those that have just failed others come last. Suppliers that
-// have sent deltas come first, and until there are any, those that the member has not tried. Then it keeps to its partner, unless the
-// two are at work already: a new connection costs four round trips, and one that has idled starts slowly.
-func (p *plan) chooseSupplier(link *importLink, to *availability.Member, all []federation.Supplier, s *savings) federation.Supplier {
-	record := s.importers[to.Addr]
+// based returns the suppliers that have sent deltas.
+func (s *savings) based() map[wire.Addr]bool {
 	based := map[wire.Addr]bool{}
-	for _, other := range s.importers {
-		if other.delta {
-			based[other.partner] = true
+	for _, record := range s.importers {
+		if record.delta {
+			based[record.partner] = true
 		}
 	}
-	searching := len(based) == 0 && len(record.tried) < maxTried
-	var best federation.Supplier
-	var bestCost []int
-	for _, supplier := range all {
-		working := p.leases.running(func(l *lease) bool { return l.to == to && l.From == supplier.Addr })
-		cost := []int{
-			flag(supplier.Addr != record.partner && link.paths.failedLately(p.now, supplier.Addr)),
-			flag(!based[supplier.Addr]),
-			flag(searching && slices.Contains(record.tried, supplier.Addr)),
-			flag(supplier.Addr != record.partner || working > 0),
-			p.cfg.Rand.Int(),
-		}
-		if bestCost == nil || slices.Compare(cost, bestCost) < 0 {
-			best = supplier
-			bestCost = cost
-		}
-	}
-	return best
-}
-
-// chooseImporter returns the member to take a lease from another site: if possible, one that has a base and is fit.
-func (p *plan) chooseImporter(n *need, s *savings, able func(*availability.Holding) bool) *availability.Member {
-	for _, preferred := range []func(*availability.Holding) bool{s.hasBase, s.onTrial} {
-		to := p.choose(n, n.tally.Wanters, func(h *availability.Holding) bool {
-			m := h.Member
-			fit := !p.fetchers.deprioritised(p.now, m) && !slow(m)
-			return fit && able(h) && preferred(h) && (s.hasBase(h) || !p.spares(m, n, len(n.tally.Wanters)))
-		})
-		if to != nil {
-			return to
-		}
-	}
-	return p.choose(n, n.tally.Wanters, able)
+	return based
 }
 
 // linkBytes returns how many bytes the lease was expected to take on its link.

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"slices"
-	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -42,20 +41,20 @@ func (p *plan) grantImports(sites federation.Sites) {
 
 func (p *plan) grantImport(site *federation.Site) bool {
 	link := p.importLink(site.Name)
+	link.Ceiling = link.bucket.Rate
+	link.bucket.Working = p.backlogs()[link.Route].leases > 0
 	link.bucket.Refill(p.now)
-	if p.importLoad(site.Name) > float64(link.Slots())-minImportShare/importsPerSlot {
+	// Overdue leases fill slots, but not the link.
+	full, runningOut := p.importsFill(site.Name), p.runningOut(link.Route)
+	if full && !runningOut {
 		return false
 	}
 	n, pieces, urgent := p.nextImport(site, func(n *need) *bitset.BitSet { return n.lacking })
-	left := p.lacking
-	// Rather than idle, the link also asks for pieces that the origin is still sending, since the origin's last leases
-	// may be slow. It does not while it has other imports running, which that would only slow down.
-	races := n == nil && p.leases.running(func(l *lease) bool { return l.Site == site.Name && !l.races }) == 0
+	races := n == nil && runningOut && p.importLoad(site.Name) < 2*float64(link.Slots())
 	if races {
-		for _, other := range p.needs {
-			left += other.Bytes(other.contested)
-		}
-		n, pieces, urgent = p.nextImport(site, func(n *need) *bitset.BitSet { return n.contested })
+		n, pieces, urgent = p.nextImport(site, func(n *need) *bitset.BitSet { return p.outrun(n, link) })
+	} else if full {
+		return false
 	}
 	if n == nil || link.bucket.Empty() {
 		link.Underfilled()
@@ -63,7 +62,10 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	}
 	coded := link.savingsOf(n.release)
 	allowed := link.affordable(n.Layout.PieceLength, coded.ratio)
-	limit := min(p.runLength(link.Route, n, left, coded.ratio), allowed, wire.MaxImport)
+	limit := min(p.runLength(link.Route, n, p.lacking, coded.ratio), allowed, wire.MaxImport)
+	if races {
+		limit = 1
+	}
 	theirs := site.Availability(n.Key)
 	var from uint
 	if urgent == othersShare { // Other sites are after the same pieces.
@@ -77,15 +79,17 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	able := func(h *availability.Holding) bool {
 		return filling(h) && (len(link.paths) == 0 || len(p.within(best, site.Name, h.Member, suppliers)) > 0)
 	}
-	to := p.chooseImporter(n, coded, link.paths.leastTroubled(n.tally.Wanters, coded, able))
-	supplier := p.chooseSupplier(link, to, p.within(best, site.Name, to, suppliers), coded)
+	to, trial := p.chooseImporter(site.Name, n, coded, link.paths.leastTroubled(n.tally.Wanters, coded, p.besideRivals(n, int(first), able)))
+	supplier := p.chooseSupplier(site.Name, to, p.within(best, site.Name, to, suppliers), coded, trial)
 	w := n.firstRun(pieces.Intersection(supplier.Held), first, limit)
 	w.From = supplier.Addr
 	w.Site = site.Name
 	l := p.grant(n, w, to)
+	l.trial, l.races, l.cold = trial, races, !link.isWarm(l.path())
+	if l.cold {
+		l.epoch = 0
+	}
 	n.watch.provenance.note(site.Name, theirs, n.Run(w.First, w.Count))
-	l.ratio = coded.ratio
-	l.races = races
 	link.bucket.Take(l.linkBytes())
 	link.turns.granted(n.release, l.linkBytes())
 	return true
@@ -95,12 +99,21 @@ func (p *plan) grantImport(site *federation.Site) bool {
 // round trip after every lease, and TCP is slow to take up such gaps on the others.
 const importsPerSlot = 2
 
-// quickPiece is the longest that a piece may take for a slot to be shared like that. On a thinner link the gaps do not
-// matter, and a longer queue would only delay the last pieces.
-const quickPiece = time.Second
+// importsFill reports whether the link from a site has all the leases that it should.
+func (p *plan) importsFill(site string) bool {
+	link := p.importLink(site)
+	if p.importLoad(site) > float64(link.Slots())-minImportShare/importsPerSlot {
+		return true
+	}
+	narrowed := p.importWidth(site) >= p.width(link.Route, p.leastImports(link))
+	if narrowed {
+		link.Underfilled()
+	}
+	return narrowed
+}
 
 // importLoad returns how many of the slots of the link from a site are filled. A lease on a small file spends nearly
-// all its time on round trips, so several share a slot, up to one piece's worth.
+// all its time on round trips, so several share a slot, up to one piece's worth. One on a new connection spends half of it so.
 func (p *plan) importLoad(site string) (load float64) {
 	link := p.importLink(site)
 	for _, l := range p.leases {
@@ -111,12 +124,22 @@ func (p *plan) importLoad(site string) (load float64) {
 		if link.paths.failing(l.path()) { // It only finds out whether the path is back.
 			share = minImportShare
 		}
-		if link.Throughput() == 0 || link.Delivers(l.onLink(l.Key.Layout().PieceLength), quickPiece) {
-			share /= importsPerSlot
+		if l.cold {
+			share /= 2
 		}
-		load += share
+		load += share / importsPerSlot
 	}
 	return load
+}
+
+// importWidth returns how many leases the link from a site has, with the small ones counted as parts of one.
+func (p *plan) importWidth(site string) (width float64) {
+	for _, l := range p.leases {
+		if l.Site == site && l.brings() && !l.trial && !p.importLink(site).paths.failing(l.path()) {
+			width += min(float64(l.linkBytes())/manifest.MinPieceLength, 1)
+		}
+	}
+	return width
 }
 
 // nextImport returns the file to import from a site next, and those of its pieces that sought selects. It shares the
@@ -126,14 +149,15 @@ func (p *plan) nextImport(
 ) (best *need, pieces *bitset.BitSet, urgent urgency) {
 	var bestCost []int64
 	for _, n := range p.needs {
-		if sought(n).None() || p.alone(n) {
-			continue
-		}
 		theirs := site.Availability(n.Key)
-		if theirs == nil || !p.mayImport(n) || n.proving() || p.shuns(site, n) || sought(n).IntersectionCardinality(theirs.Held) == 0 {
+		if theirs == nil || p.alone(n) || !p.mayImport(n) || n.proving() || p.shuns(site, n) {
 			continue
 		}
-		offered, _ := p.obtainable(site.Name, n, theirs, sought(n))
+		wanted := sought(n)
+		if wanted.IntersectionCardinality(theirs.Held) == 0 {
+			continue
+		}
+		offered, _ := p.obtainable(site.Name, n, theirs, wanted)
 		if offered.None() {
 			continue
 		}
@@ -150,3 +174,17 @@ func (p *plan) nextImport(
 }
 
 func filling(h *availability.Holding) bool { return h.State == wire.Partial && !h.Opening }
+
+// besideRivals narrows a choice of importers for a piece to those that have no lease on it, if there are any. The member may be why
+// that lease is slow.
+func (p *plan) besideRivals(n *need, piece int, able func(*availability.Holding) bool) func(*availability.Holding) bool {
+	free := func(h *availability.Holding) bool {
+		return able(h) && !slices.ContainsFunc(p.leasesOf[n.Key], func(l *lease) bool {
+			return l.to == h.Member && l.overlaps(wire.Lease{Key: n.Key, First: piece, Count: 1})
+		})
+	}
+	if slices.ContainsFunc(n.tally.Wanters, free) {
+		return free
+	}
+	return able
+}

@@ -12,8 +12,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// lease is the table's record of a lease, until it is returned or written off. It starts as a draft, and runs once it
-// is dispatched to its fetcher. It may then be revoked, or lapse because its fetcher has gone silent, or both. Unless
+// lease is the table's record of a lease, until it is returned or written off. One on the origin starts as a draft,
+// and runs once it is dispatched to its fetcher. It may then be revoked, or lapse because its fetcher has gone silent, or both. Unless
 // it has lapsed, no other lease from the same source covers its pieces.
 type lease struct {
 	wire.Lease
@@ -31,8 +31,14 @@ type lease struct {
 	revoked time.Time // zero until it is asked back
 	// redated is set if it is older than granted says: it was adopted from its fetcher, or has been revived.
 	redated bool
-	// races is set for an import of pieces that the origin is bringing too.
+	// races is set for an import of a piece that another lease is bringing too.
 	races bool
+	// cold is set for an import over a path that has brought nothing lately.
+	cold bool
+	// trial is set for an import that looks for a base; see pairs.go.
+	trial bool
+	// linkTime is its part of the time for which its link has worked; see Table.meter.
+	linkTime time.Duration
 	// forFleet is set if other sites count on it: they pool their origin links, and none had begun on its pieces.
 	forFleet bool
 	// guided is set for an audit whose member has another site's piece hashes.

@@ -122,7 +122,7 @@ func (p *plan) assessLoan(first *loan) *need {
 	}
 	n := &need{
 		File: f, tally: f.Tally(), lent: true, release: first.Release, origin: p.origin.health(first.Release),
-		lacking: f.None(), unreplicatedPieces: f.None(), contested: f.None(), overdue: f.None(), returnable: f.None(),
+		lacking: f.None(), unreplicatedPieces: f.None(), overdue: f.None(), returnable: f.None(),
 		pool: &pool{share: f.None(), held: f.None(), fetching: f.None()},
 	}
 	for _, l := range p.loans {

@@ -55,6 +55,8 @@ type importLink struct {
 	// health is that of all its paths together.
 	health uplink.Health
 	paths  paths
+	// warm has the paths that have lately delivered.
+	warm map[path]delivery
 	// failed is when an import last did.
 	failed time.Time
 	turns  turns
@@ -68,6 +70,7 @@ func (t *Table) importLink(site string) *importLink {
 	if t.imports[site] == nil {
 		t.imports[site] = &importLink{
 			Route: uplink.New(), bucket: uplink.Bucket{Rate: t.cfg.WANRate}, savings: map[uint64]*savings{}, paths: paths{},
+			warm: map[path]delivery{},
 		}
 	}
 	return t.imports[site]

@@ -58,9 +58,6 @@ type need struct {
 	// unreplicatedPieces are the pieces that sit with a fetcher who is not passing them on, and
 	// that no lease is bringing. Each grant takes its pieces out of both sets.
 	unreplicatedPieces *bitset.BitSet
-	// contested are the pieces that only the origin is bringing, if the sites pool their
-	// links. Another site may have them sooner, and asking it costs no origin bytes.
-	contested *bitset.BitSet
 	// returnable are the pieces that the site once lent, and takes back from other sites instead of the origin.
 	returnable *bitset.BitSet
 	// overdue are the pieces whose imports are taking longer than usual, if the sites pool their links. A connection
@@ -115,12 +112,7 @@ func (p *plan) assess(f *availability.File) *need {
 		n.lacking.Difference(n.returnable).IntersectionCardinality(n.budget.Paid) == 0 {
 		n.watch.strandedSince = p.now
 	}
-	n.contested = f.None()
 	n.overdue = f.None()
-	if p.cfg.WANRate > 0 {
-		n.contested = coming.Difference(n.tally.Once)
-		n.contested.InPlaceDifference(p.leased(f, func(l *lease) bool { return l.brings() && l.imports() }))
-	}
 	if p.cfg.WANRate > 0 && n.budget.AffordsOptional(0) { // Each race that the origin loses is waste.
 		n.overdue = p.leased(f, func(l *lease) bool {
 			return l.brings() && l.imports() && p.route(l).Overdue(l.linkBytes(), p.now.Sub(l.granted))

@@ -50,9 +50,11 @@ func (l *importLink) record(now time.Time, ended *lease, ret wire.Return) {
 	if ret.Problem == nil {
 		if ret.Bytes > 0 {
 			delete(l.paths, of)
+			l.warm[of] = delivery{ended.to, now}
 		}
 		return
 	}
+	delete(l.warm, of)
 	if l.paths[of] == nil {
 		l.paths[of] = &trouble{}
 	}

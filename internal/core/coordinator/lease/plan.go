@@ -59,13 +59,15 @@ type plan struct {
 	originGrants int
 	suspect      map[string]bool // by site; see shuns
 
-	// These are worked out when first needed; see volunteers and cacheUse.
+	// These are worked out when first needed; see volunteers, cacheUse and backlogs.
+	backlogOf    map[*uplink.Route]backlog
 	volunteering []*availability.Member
 	cached       map[*availability.Member]int64
 }
 
 // Plan drafts and revokes leases. It returns the files to ask other sites about.
 func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
+	t.meter(now)
 	t.reviewAgenda(now)
 	t.situation = s
 	p := &plan{Table: t, Situation: s, now: now, remaining: t.agenda.remaining}
@@ -137,6 +139,7 @@ func (p *plan) forgetReleases() {
 	for _, link := range p.imports {
 		link.turns.expire(over)
 		link.paths.expire(p.now)
+		link.cool(p.now)
 		maps.DeleteFunc(link.savings, func(release uint64, _ *savings) bool { return over(release) })
 	}
 }
@@ -156,13 +159,14 @@ func (p *plan) runLength(r *uplink.Route, n *need, left int64, ratio float64) in
 }
 
 // grant drafts a lease, and charges the file's slack for those of its pieces that the origin has sent before.
+//
+// A lease that takes pieces from another site is sent at once. It cannot cost the origin a byte, so no successor needs to know of it.
 func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
-	if !p.drafted {
-		p.drafted = true
-		p.round++
-	}
 	w.ID = wire.LeaseID(p.cfg.Rand.Uint64())
-	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, round: p.round, ratio: 1}
+	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, ratio: 1}
+	if l.imports() && !l.Audit {
+		l.ratio = p.importLink(l.Site).savingsOf(n.release).ratio
+	}
 	if h := to.Holding(w.Key); h != nil && l.unranged() {
 		l.heldBefore = n.Bytes(h.Held())
 	}
@@ -172,7 +176,6 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 	p.lacking -= n.Bytes(n.lacking.Intersection(pieces))
 	n.lacking.InPlaceDifference(pieces)
 	n.unreplicatedPieces.InPlaceDifference(pieces)
-	n.contested.InPlaceDifference(pieces)
 	n.overdue.InPlaceDifference(pieces)
 	if l.fetches() {
 		l.charged = n.budget.Charge(pieces)
@@ -185,6 +188,16 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 	p.fetchers.of(to) // A member that has a record has been tried.
 	p.supersede(l)
 	p.add(l)
+	p.addToBacklog(l)
+	if l.imports() && !l.Audit {
+		p.send(p.now, l)
+		return l
+	}
+	if !p.drafted {
+		p.drafted = true
+		p.round++
+	}
+	l.round = p.round
 	return l
 }
 

@@ -84,6 +84,8 @@ type Table struct {
 	situation Situation
 	// round counts the plans that have drafted a lease.
 	round uint64
+	// metered is when meter was last called.
+	metered time.Time
 }
 
 // watch is what the table remembers of a wanted file from one round to the next. Unlike the file's budget it is not
@@ -162,19 +164,24 @@ func (t *Table) Dispatch(now time.Time, round uint64) {
 	var waited time.Duration
 	for _, l := range t.leases {
 		if l.draft() && l.round <= round && !l.awaitsFetcher(now) {
-			l.crowding = t.crowding(l)
 			waited = max(waited, now.Sub(l.granted))
-			l.round = 0
-			l.granted = now
-			t.cfg.Send(l.to.Addr, new(l.Lease))
-			if l.fetches() {
-				t.packs.awaitReport(now, l.Key, l.to)
-			}
+			t.send(now, l)
 		}
 	}
 	t.origin.Delayed(waited)
 	for _, p := range t.origin.paces {
 		p.route.Delayed(waited)
+	}
+}
+
+func (t *Table) send(now time.Time, l *lease) {
+	t.meter(now)
+	l.crowding = t.crowding(l)
+	l.round = 0
+	l.granted = now
+	t.cfg.Send(l.to.Addr, new(l.Lease))
+	if l.fetches() {
+		t.packs.awaitReport(now, l.Key, l.to)
 	}
 }
 
@@ -246,6 +253,7 @@ func (t *Table) forget(m *availability.Member) {
 // Return ends a lease, and learns from how it went.
 func (t *Table) Return(now time.Time, m *availability.Member, ret wire.Return) {
 	if l := t.leases.find(m, ret.ID); l != nil {
+		t.meter(now)
 		t.take(func(other *lease) bool { return other == l })
 		t.end(now, l, ret)
 	}
@@ -277,6 +285,9 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	ret.Wasted = min(ret.Wasted, l.Bytes()+wire.InFlight)
 	l.addTo(&t.sharing.returned, ret.Bytes)
 	ret.Saved = max(0, min(ret.Saved, ret.Bytes-1))
+	if (ret.Bytes > 0 || l.askedBack()) && !l.lapsed && !l.redated {
+		t.route(l).Flow.Observe(ret.Bytes-ret.Saved, l.linkTime)
+	}
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
 		// A piece that was asked back half way shows a thin link. A small file that was late shows only that something paused.
 		piece := l.Key.Layout().PieceLength

@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// burst is how far a route may run ahead of its rate.
-const burst = 200 * time.Millisecond
+const (
+	// burst is how far a route may run ahead of its rate.
+	burst = 200 * time.Millisecond
+	// catchUp is how much of a delay it may make up for.
+	catchUp = time.Second
+)
 
 // Bucket is a token bucket that limits a link to a rate. It delays new leases, and never slows one that is under way.
 // So the limit holds for the whole site, and does not make any lease look late. A lease may take more than the bucket
@@ -14,8 +18,11 @@ const burst = 200 * time.Millisecond
 type Bucket struct {
 	// Rate is in bytes a second. Zero means no limit.
 	Rate int64
+	// Working is set while the link has leases. What it does not use meanwhile is kept for a while, so that one slow lease does
+	// not leave a link that is only just as fast as Rate behind for good.
+	Working bool
 
-	tokens   float64 // bytes, at most a burst's worth
+	tokens   float64 // bytes; see add
 	drawn    float64 // bytes from Draw that have yet to be earned
 	refilled time.Time
 }
@@ -85,4 +92,10 @@ func (b *Bucket) Reserve(now time.Time, bytes int64) (wait time.Duration) {
 // Refund returns the bytes of a lease that were not transferred.
 func (b *Bucket) Refund(bytes int64) { b.add(float64(bytes)) }
 
-func (b *Bucket) add(bytes float64) { b.tokens = min(b.tokens+bytes, float64(b.Rate)*burst.Seconds()) }
+func (b *Bucket) add(bytes float64) {
+	most := burst
+	if b.Working {
+		most = catchUp
+	}
+	b.tokens = min(b.tokens+bytes, float64(b.Rate)*most.Seconds())
+}

@@ -29,6 +29,8 @@ const (
 	// runTime is how long a lease should take: long enough to dwarf a request's
 	// latency, short enough that losing one costs little.
 	runTime = time.Second
+	// nearCeiling is the share of Route.Ceiling beyond which more slots could not show a gain.
+	nearCeiling = 0.85
 	// After more slots have failed to raise the throughput, the next trial waits for a time that doubles from minRest
 	// to maxRest. The first wait is short because the swarm starts at that moment, and slows the fetchers down.
 	minRest, maxRest = 2 * time.Second, 20 * time.Second
@@ -39,6 +41,12 @@ type Route struct {
 	// Spare is how many slots are kept, at least, beyond those that first filled the link. Each brings less once the
 	// swarm's traffic shares its fetcher's port.
 	Spare int
+	// Flow is what the link brings in all.
+	Flow Flow
+	// Ceiling, if set, is a rate that the link is not allowed to pass. No more slots are tried once it is near that.
+	Ceiling int64
+	// Narrowed is set while the link is given fewer leases than it has slots.
+	Narrowed bool
 
 	slots   int           // MinSlots ≤ slots ≤ MaxSlots
 	rate    float64       // bytes a second that one lease gets once it flows; zero until known
@@ -50,6 +58,7 @@ type Route struct {
 	before    trial // zero unless more slots are on trial
 	rest      time.Duration
 	restUntil time.Time
+	widened   bool
 
 	// spacedUntil is how far ahead the leases granted so far have booked the link; see Spaced.
 	spacedUntil time.Time
@@ -102,6 +111,9 @@ func (r *Route) SlotsFor(pieces int) int {
 // provenSlots leaves out those that are on trial.
 func (r *Route) provenSlots() int { return cmp.Or(r.before.slots, r.slots) }
 
+// Widened reports whether more than MinSlots have been shown to raise the link's rate.
+func (r *Route) Widened() bool { return r.widened }
+
 // Epoch returns the epoch of a lease that is granted now.
 func (r *Route) Epoch() Epoch { return r.epoch.id }
 
@@ -109,11 +121,11 @@ func (r *Route) Epoch() Epoch { return r.epoch.id }
 func (r *Route) Rate() float64 { return r.rate }
 
 // Throughput estimates what the link achieves, in bytes a second, or returns zero.
-func (r *Route) Throughput() int64 { return int64(r.rate * float64(r.slots)) }
-
-// Delivers reports whether one lease is known to get more than so many bytes in a time.
-func (r *Route) Delivers(bytes int64, d time.Duration) bool {
-	return r.rate*d.Seconds() > float64(bytes)
+func (r *Route) Throughput() int64 {
+	if r.Narrowed && r.rate > 0 {
+		return int64(r.Flow.Rate())
+	}
+	return int64(r.rate * float64(r.slots))
 }
 
 // Delayed records how long some drafted leases waited to be sent. The estimate rises fast and falls slowly, since even
@@ -224,6 +236,7 @@ func (r *Route) endEpoch(now time.Time) {
 		margin = max(r.before.slots/4, r.Spare)
 		gain = 1.5
 	}
+	r.widened = r.widened || r.before.slots != 0 && total >= gain*r.before.total
 	switch {
 	case r.before.slots != 0 && total < gain*r.before.total:
 		// The link filled part of the way through the step, so that part is kept.
@@ -232,7 +245,7 @@ func (r *Route) endEpoch(now time.Time) {
 		r.before = trial{}
 		r.rest = min(max(2*r.rest, minRest), maxRest)
 		r.restUntil = now.Add(r.rest)
-	case now.After(r.restUntil) && r.slots < MaxSlots:
+	case now.After(r.restUntil) && r.slots < MaxSlots && (r.Ceiling == 0 || r.Flow.Rate() < nearCeiling*float64(r.Ceiling)):
 		r.before = trial{r.slots, total}
 		r.resize(min(r.slots+step, MaxSlots))
 	default:
@@ -259,7 +272,7 @@ func (r *Route) Relearn(rate float64) {
 
 // Idle says that no file is wanted any more. The next download starts with MinSlots again.
 func (r *Route) Idle() {
-	r.slots = MinSlots
+	r.slots, r.widened = MinSlots, false
 	r.before = trial{}
 	r.rest, r.restUntil = 0, time.Time{}
 }
