@@ -24,7 +24,7 @@ func newSimCommand() *cobra.Command {
 		},
 	}
 	cmd.AddCommand(newSimSearchCommand(), newSimReplayCommand(), newSimScaleCommand(), newSimPeakCommand(), newSimSitesCommand(),
-		newSimTableCommand())
+		newSimFedCommand(), newSimTableCommand())
 	return cmd
 }
 
