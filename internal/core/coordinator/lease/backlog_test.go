@@ -148,3 +148,16 @@ func TestAFastLinkGetsAllItsSlots(t *testing.T) {
 		t.Errorf("the link had at most %d leases at once", f.most["b"])
 	}
 }
+
+func TestABusyCoordinatorKeepsALinkAtItsRate(t *testing.T) {
+	const perSecond, seconds = 4, 20
+	f := newFed(wiretest.Key(1, 200), 20, map[string]float64{"b": 1000})
+	f.SetRates(0, perSecond*f.key.Layout().PieceLength)
+	for range seconds { // It plans once a second.
+		f.step()
+		f.now = f.now.Add(time.Second - tick)
+	}
+	if got := f.members[0].held[f.key].Count(); got < perSecond*(seconds-2) || got > perSecond*seconds {
+		t.Errorf("%d pieces crossed in %d s, at %d a second", got, seconds, perSecond)
+	}
+}

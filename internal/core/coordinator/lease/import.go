@@ -30,6 +30,11 @@ func (p *plan) reachable(name string) bool {
 
 // grantImports fills the links from some other sites, a lease from each in turn.
 func (p *plan) grantImports(sites federation.Sites) {
+	for _, site := range sites {
+		link := p.importLink(site.Name)
+		link.Ceiling = link.bucket.Rate
+		link.bucket.Refill(p.now)
+	}
 	for granted, searched := true, 0; granted && searched < maxImportSearch; {
 		granted = false
 		searched += len(p.needs) * len(sites)
@@ -37,13 +42,14 @@ func (p *plan) grantImports(sites federation.Sites) {
 			granted = p.grantImport(site) || granted
 		}
 	}
+	for _, site := range sites {
+		link := p.importLink(site.Name)
+		link.bucket.Working = p.backlogs()[link.Route].leases > 0 || link.bucket.Empty()
+	}
 }
 
 func (p *plan) grantImport(site *federation.Site) bool {
 	link := p.importLink(site.Name)
-	link.Ceiling = link.bucket.Rate
-	link.bucket.Working = p.backlogs()[link.Route].leases > 0
-	link.bucket.Refill(p.now)
 	// Overdue leases fill slots, but not the link.
 	full, runningOut := p.importsFill(site.Name), p.runningOut(link.Route)
 	if full && !runningOut {

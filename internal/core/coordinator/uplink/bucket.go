@@ -18,11 +18,11 @@ const (
 type Bucket struct {
 	// Rate is in bytes a second. Zero means no limit.
 	Rate int64
-	// Working is set while the link has leases. What it does not use meanwhile is kept for a while, so that one slow lease does
-	// not leave a link that is only just as fast as Rate behind for good.
+	// Working is set while the link has leases, or leases wait for it. What it does not use meanwhile is kept for a while. Otherwise
+	// every slow lease, and every delay of a busy coordinator, would be lost to a link that is no faster than Rate.
 	Working bool
 
-	tokens   float64 // bytes; see add
+	tokens   float64 // bytes, at most depth's worth
 	drawn    float64 // bytes from Draw that have yet to be earned
 	refilled time.Time
 }
@@ -38,7 +38,7 @@ func (b *Bucket) SetRate(rate int64) {
 // Refill adds what has been earned since the last call.
 func (b *Bucket) Refill(now time.Time) {
 	gap, share := now.Sub(b.refilled), b.drawShare()
-	earned := float64(b.Rate) * min(gap, burst).Seconds()
+	earned := float64(b.Rate) * min(gap, b.depth()).Seconds()
 	b.add(earned - min(b.drawn, share*earned))
 	b.drawn = max(0, b.drawn-share*float64(b.Rate)*gap.Seconds())
 	b.refilled = now
@@ -93,9 +93,12 @@ func (b *Bucket) Reserve(now time.Time, bytes int64) (wait time.Duration) {
 func (b *Bucket) Refund(bytes int64) { b.add(float64(bytes)) }
 
 func (b *Bucket) add(bytes float64) {
-	most := burst
+	b.tokens = min(b.tokens+bytes, float64(b.Rate)*b.depth().Seconds())
+}
+
+func (b *Bucket) depth() time.Duration {
 	if b.Working {
-		most = catchUp
+		return catchUp
 	}
-	b.tokens = min(b.tokens+bytes, float64(b.Rate)*most.Seconds())
+	return burst
 }
