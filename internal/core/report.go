@@ -48,6 +48,7 @@ func (n *Node) report() {
 	stamp := n.election.Stamp()
 	r.urgent = r.urgent || term != r.term || (r.stamp == 0 && stamp != 0) || (r.saving && !n.election.Saving())
 	r.urgent = n.election.TakePrompt() || r.urgent
+	r.urgent = n.swarm.TakeUrgent() || r.urgent
 	now := n.clock.host(n.now)
 	if r.session == nil || (!r.first && !r.urgent && now.Sub(r.sent) < n.election.Interval()-busyTick/2) {
 		return
@@ -165,7 +166,7 @@ func (n *Node) describe(h *holding) wire.Holding {
 		d.ID = h.id
 	}
 	needs := n.swarm.Needs(h.key)
-	d.Starved, d.Gateway, h.starved = needs.Starved, needs.Gateway, needs.Starved
+	d.Starved, d.Gateway, d.Owner, h.starved = needs.Starved, needs.Gateway, needs.Owner, needs.Starved
 	if n.now.Sub(h.askedForPeers) >= peerRequestPause && (needs.Lonely || needs.First) {
 		d.Lonely, d.First, h.askedForPeers = needs.Lonely, needs.First, n.now
 	}

@@ -42,7 +42,7 @@ func (m *Spare) valid() bool { return len(m.Releases) <= MaxSpared }
 // ExportTerm is how long an Export stands.
 const ExportTerm = 5 * time.Second
 
-// Export tells a member that has sealed a file whether it is the one in its rack that sends the file to other racks.
+// Export tells a gateway, or a member that has sealed a file, whether it is the one in its rack that sends the file to other racks.
 type Export struct {
 	Key      source.Key `cbor:"1,keyasint"`
 	Exporter bool       `cbor:"2,keyasint,omitzero"`

@@ -302,6 +302,8 @@ type Holding struct {
 	// it wants of a release.
 	Gateway bool `cbor:"11,keyasint,omitzero"`
 	First   bool `cbor:"12,keyasint,omitzero"`
+	// Owner is as in Introduce.
+	Owner bool `cbor:"25,keyasint,omitzero"`
 	// Audited is, in state Doubted, how many pieces from the start the origin has confirmed.
 	Audited int `cbor:"8,keyasint,omitzero"`
 	// Arrived is how many pieces from the start a running lease of the whole file has read, if they wait for a check of their version.
@@ -423,6 +425,8 @@ type Introduce struct {
 	// Partners are the peers in its own rack that a gateway must dial, and Outside are some in other racks.
 	Partners []Addr `cbor:"5,keyasint,omitempty"`
 	Outside  []Addr `cbor:"6,keyasint,omitempty"`
+	// Owner says that the new gateway is the first of its rack.
+	Owner bool `cbor:"7,keyasint,omitzero"`
 }
 
 // NoOrigin ends a Notice's Waiting if nobody who wants the file can ask an origin for it.

@@ -273,7 +273,7 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.lookups.Tick(now)
 	c.board.Tick(now)
 	c.tracker.RequestPages(c.send)
-	c.mesh.reviewExports(now, c.tracker.Wanted(), c.planner.Running)
+	c.mesh.reviewExports(now, c.roster.Interval(), c.tracker.Wanted(), c.planner.Running)
 	c.sharer.Review(now, c.tracker.Wanted())
 	if c.mesh.sample(now, c.tracker.Wanted()) {
 		c.prover.expire(now)

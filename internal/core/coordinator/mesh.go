@@ -33,8 +33,9 @@ type mesh struct {
 	// These are for rescue.go.
 	files   map[*availability.File]*spread // for each wanted file of which the site had pieces at the last sample
 	sampled time.Time
-	// exports are for exporter.go.
-	exports map[*availability.Rack]*export
+	// These are for exporter.go.
+	exports   []*export
+	exporters map[*availability.Rack]*availability.Member
 }
 
 // meeting is the mesh's answer to one report. A link carries every file that its ends have in common, so the member is
@@ -45,8 +46,8 @@ type meeting struct {
 	member *availability.Member
 	// named are the peers that it has been told of, and partners and rescuers those that it has been told to dial.
 	named, partners, rescuers []*availability.Member
-	// appointed are the releases for which it has been made a gateway.
-	appointed []uint64
+	// appointed are the releases for which it has been made a gateway, and owned those for which it is its rack's first.
+	appointed, owned []uint64
 }
 
 // introduce answers the report of one holding. Joined is set if the report is the first to call it a gateway's.
@@ -58,7 +59,7 @@ func (w *meeting) introduce(h *availability.Holding, report wire.Holding, joined
 	rack := h.Rack()
 	if rack != nil && !report.Gateway {
 		if slices.Contains(w.appointed, h.Want.Release) {
-			h.Appoint()
+			h.Appoint(slices.Contains(w.owned, h.Want.Release))
 			joined = true
 		} else if report.First && (h.Gateway() || needsGateway(h)) {
 			w.appoint(h, &intro)
@@ -72,7 +73,7 @@ func (w *meeting) introduce(h *availability.Holding, report wire.Holding, joined
 	case rack == nil:
 		intro.Peers = w.name(h.File(), h.File().Holdings, anyone)
 	case h.Gateway() && !intro.Gateway:
-		intro.Outside = w.name(h.File(), h.File().Exporters(), w.outside)
+		intro.Outside = w.nameOutside(h)
 		fallthrough
 	default:
 		intro.Peers = w.name(h.File(), rack.Holdings, w.inside)
@@ -92,6 +93,16 @@ func (w *meeting) outside(h *availability.Holding) bool {
 	return !w.inside(h) && (h.Rack() == nil || h.Gateway() || len(h.Rack().Gateways) == 0)
 }
 
+// nameOutside draws peers in other racks for a gateway. An owner meets other owners first, since those may be all that trade, and the
+// other gateways first meet each other.
+func (w *meeting) nameOutside(h *availability.Holding) []wire.Addr {
+	f := h.File()
+	alike := func(other *availability.Holding) bool {
+		return w.outside(other) && (other.Owner() == h.Owner() || !other.Gateway())
+	}
+	return append(w.name(f, f.Exporters(), alike), w.name(f, f.Exporters(), w.outside)...)
+}
+
 // needsGateway reports whether a holding's rack has too few gateways that can be expected to keep it supplied.
 func needsGateway(h *availability.Holding) bool {
 	sound := 0
@@ -108,10 +119,13 @@ func needsGateway(h *availability.Holding) bool {
 
 // appoint makes the member a gateway for a holding's release, and adds to an introduction what it needs for that.
 func (w *meeting) appoint(h *availability.Holding, intro *wire.Introduce) {
-	h.Appoint()
+	h.Appoint(h.Owner() || len(h.Rack().Gateways) == 0)
 	w.appointed = append(w.appointed, h.Want.Release)
-	intro.Gateway = true
-	intro.Outside = w.name(h.File(), h.File().Exporters(), w.outside)
+	if h.Owner() {
+		w.owned = append(w.owned, h.Want.Release)
+	}
+	intro.Gateway, intro.Owner = true, h.Owner()
+	intro.Outside = w.nameOutside(h)
 	w.addPartners(h, intro)
 	w.addHolder(h, intro)
 }

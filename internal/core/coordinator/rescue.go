@@ -121,7 +121,7 @@ func (w *meeting) rescue(own *availability.Holding, s *spread) bool {
 	}
 	intro := &wire.Introduce{Key: f.Key, Rescue: true}
 	if rack != nil && !own.Gateway() && own.State != wire.Doubted {
-		if !s.stalled(w.now, own) && !slices.Contains(w.appointed, own.Want.Release) {
+		if !w.stalled(s, own) && !slices.Contains(w.appointed, own.Want.Release) {
 			if !s.maySearch(rack, idle) {
 				return false
 			}
@@ -189,13 +189,23 @@ func (w *meeting) sendRescuer(
 	return true
 }
 
-// stalled reports whether a starved member has gained nothing for stallTime. It watches one member of each rack at a
+// stalled reports whether a starved member has gained nothing of a release for stallTime. It watches one member of each rack at a
 // time, so a rack whose link is merely slow gains gateways only slowly.
-func (s *spread) stalled(now time.Time, h *availability.Holding) bool {
+func (w *meeting) stalled(s *spread, h *availability.Holding) bool {
 	watched := s.stalls[h.Rack()]
-	if w := watched.holding; w == nil || !w.Starved() || !w.Member.Present() || w.Gateway() || w.Held().Count() != watched.held {
-		watched = stall{h, h.Held().Count(), now}
+	if o := watched.holding; o == nil || !o.Starved() || !o.Member.Present() || o.Gateway() || (o == h && w.progress(h) != watched.held) {
+		watched = stall{h, w.progress(h), w.now}
 		s.stalls[h.Rack()] = watched
 	}
-	return watched.holding == h && now.Sub(watched.since) > stallTime*time.Duration(1+len(h.Rack().Gateways))
+	return watched.holding == h && w.now.Sub(watched.since) > stallTime*time.Duration(1+len(h.Rack().Gateways))
+}
+
+// progress counts the pieces that the member has of the files that it wants with a holding's. They come one after another.
+func (w *meeting) progress(of *availability.Holding) (pieces uint) {
+	for f := range w.files {
+		if h := w.member.Holding(f.Key); h != nil && h.Want.Release == of.Want.Release {
+			pieces += h.Held().Count()
+		}
+	}
+	return pieces
 }

@@ -97,7 +97,7 @@ func (k *rack) withdrawBids(match func(*bid) bool) {
 func (k *rack) notePromise(r *request) {
 	if r.enters {
 		k.withdrawBids(func(b *bid) bool { return b.file == r.file && b.piece == r.piece })
-		k.promiseAgain(r.file, true)
+		k.promiseAgain(r.file, !k.ownership.carries)
 	}
 }
 

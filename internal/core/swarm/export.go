@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 // any. So the gateways tell each other what has left. While one has pieces that have not, it meets a request for any
 // other with Busy, and names them in its Ready.
 
+// linkSlots is the least number of uploads that keep a rack's link full, where transfers stall on lost packets.
+const linkSlots = 8
+
 // Export takes the coordinator's word on which machine of the rack sends a whole file to other racks.
 func (s *Swarm) Export(m *wire.Export) {
 	if m.Exporter {
@@ -24,7 +28,7 @@ func (s *Swarm) Export(m *wire.Export) {
 	}
 	f.entry.appointed, f.entry.exporter = s.now.Add(wire.ExportTerm), m.Exporter
 	for _, v := range slices.Clone(f.views) {
-		if !v.leftToExporter(s.now) {
+		if !s.leftToExporter(v) {
 			continue
 		}
 		if n := v.neighbour; n.last.Key == f.key && n.link.Queued() > 0 { // The exporter would not know of the piece, and send it again.
@@ -35,9 +39,59 @@ func (s *Swarm) Export(m *wire.Export) {
 }
 
 // leftToExporter reports whether the neighbour is in another rack, and must get the file from another machine of this one.
-func (v *view) leftToExporter(now time.Time) bool {
-	f := v.file
-	return v.neighbour.outside && f.state == wire.Sealed && !f.entry.exporter && now.Before(f.entry.appointed)
+func (h *neighbourhood) leftToExporter(v *view) bool {
+	return v.neighbour.outside && h.leavesExports(v.file)
+}
+
+// leavesExports reports whether another machine of the rack exports a file, and the node needs none of it from outside.
+func (h *neighbourhood) leavesExports(f *file) bool {
+	return !f.entry.exporter && h.now.Before(f.entry.appointed) && (f.state == wire.Sealed || h.wholeInRack(f))
+}
+
+// wholeInRack reports whether a sound mate has all of a file that the node is downloading.
+func (h *neighbourhood) wholeInRack(f *file) bool {
+	return f.state == wire.Partial && slices.ContainsFunc(f.views, func(v *view) bool {
+		return v.sealed && !v.neighbour.outside && !v.neighbour.slow && h.healthy(v.neighbour)
+	})
+}
+
+// lead compares the pieces that a gateway gains from a holder in its rack with those that leave the rack meanwhile.
+type lead struct {
+	// Since began, other racks have been waiting. Held and unexported are the counts of that moment.
+	began            time.Time
+	held, unexported int
+	until            time.Time // when the verdict ends
+}
+
+// outruns reports whether the rack's link is the limit for a release that starts in the rack.
+func (k *rack) outruns() bool { return k.now.Before(k.lead.until) }
+
+// reviewLead is called at each tick.
+func (k *rack) reviewLead(files []*file) {
+	held, unexported, awaited := 0, 0, false
+	for _, f := range files {
+		if f.gateway() && f.held != nil && f.route() == nil && k.wholeInRack(f) {
+			held, unexported = held+int(f.held.Count()), unexported+int(f.unexported().Count())
+			awaited = awaited || slices.ContainsFunc(f.views, func(v *view) bool {
+				n := v.neighbour
+				return n.outside && v.wants && !n.slow && (n.uploading || !n.queued.IsZero())
+			})
+		}
+	}
+	l := &k.lead
+	gained, stayed := held-l.held, unexported-l.unexported
+	switch {
+	case !awaited, l.began.IsZero(), gained < 0:
+	case k.now.Sub(l.began) < lateAfter || gained < 2*wellAhead:
+		return
+	case 2*stayed > gained:
+		k.urgent = k.urgent || !k.outruns()
+		l.until = k.now.Add(restTime)
+	}
+	l.began, l.held, l.unexported = time.Time{}, held, unexported
+	if awaited {
+		l.began = k.now
+	}
 }
 
 // steersExports reports whether the node keeps track of what has left its rack.
@@ -59,8 +113,11 @@ func (k *rack) export(f *file, piece int) {
 			k.offer(v, v.has == nil)
 		}
 	}
+	if k.ownership.carries && !k.wholeInRack(f) {
+		return
+	}
 	for _, n := range k.neighbours {
-		if n.partner {
+		if n.partner || (!n.outside && !n.remote && n.hasSealed(f)) { // A holder may yet become the exporter.
 			n.link.Send(&wire.Exported{Key: f.key, Index: piece})
 		}
 	}
@@ -111,19 +168,27 @@ func (n *neighbour) wastesExport(f *file, piece int) bool {
 }
 
 // lacksExportSlot reports whether a neighbour in another rack must wait for the rack's link. The gateways divide between
-// them as many slots as one node has, since every upload more makes each piece take longer to cross.
+// them as many slots as one node has, since every upload more makes each piece take longer to cross. On a thin link an upload takes
+// next to nothing of the port, so the link's only user counts each as a whole slot.
 func (k *rack) lacksExportSlot(n *neighbour) bool {
-	if !n.outside {
-		return false
-	}
 	v := n.view(n.asked)
-	if v == nil || v.file.entry.gateways < 2 || v.file.entry.exporter {
+	if !n.outside || v == nil {
 		return false
 	}
-	free := max(minSlots/2, k.slots.allSlots()/float64(v.file.entry.gateways))
+	e := &v.file.entry
+	alone := k.ownership.carries || (e.exporter && k.now.Before(e.appointed))
+	if !alone && e.gateways < 2 {
+		return false
+	}
+	free := max(minSlots/2, k.slots.allSlots()/float64(max(e.gateways, 1)))
+	if alone {
+		free = max(linkSlots, k.slots.allSlots()/2)
+	}
 	for _, other := range k.neighbours {
-		if other.outside && other != n {
-			free -= k.slots.slotsTaken(other)
+		if taken := k.slots.slotsTaken(other); other.outside && other != n && alone && !other.slow {
+			free -= math.Ceil(taken)
+		} else if other.outside && other != n {
+			free -= taken
 		}
 	}
 	waits := func(other *neighbour) bool { return other.outside && !other.slow && !other.queued.IsZero() }

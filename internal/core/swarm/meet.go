@@ -14,6 +14,7 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 		return
 	}
 	if m.Gateway {
+		f.release.owner = f.release.owner || m.Owner
 		s.appoint(f.release)
 	}
 	for _, addr := range m.Partners[:min(len(m.Partners), plenty)] {
@@ -70,8 +71,14 @@ func (s *Swarm) keepForRescue(n *neighbour) bool {
 	return true
 }
 
+// TakeUrgent reports whether the coordinator should hear from the node at once. A large site's reports are seconds apart.
+func (s *Swarm) TakeUrgent() (urgent bool) {
+	urgent, s.urgent = s.urgent, false
+	return urgent
+}
+
 // Needs is what the coordinator should know of a file's neighbours. The fields are as in wire.Holding.
-type Needs struct{ Lonely, Starved, Gateway, First bool }
+type Needs struct{ Lonely, Starved, Gateway, Owner, First bool }
 
 // Needs says what to ask the coordinator for. A file is lonely if it has too few neighbours, and starved if none of
 // them has a piece that this node lacks.
@@ -81,9 +88,10 @@ func (s *Swarm) Needs(key source.Key) Needs {
 		return Needs{}
 	}
 	return Needs{
-		Lonely:  s.lonely(f, false, false) || (f.gateway() && (s.lonely(f, true, false) || s.now.Sub(s.rack.mateLost) < linger)),
+		Lonely:  s.lonely(f, false, false) || (f.gateway() && !s.leavesExports(f) && !s.rack.standsBy(f) && (s.lonely(f, true, false) || s.now.Sub(s.rack.mateLost) < linger)),
 		Starved: f.held != nil && f.route() == nil && !s.sharing.paused(f) && !slices.ContainsFunc(f.views, s.supplies),
 		Gateway: f.gateway(),
+		Owner:   f.release.owner,
 		First:   s.Rack != "" && !f.gateway() && f.began.Sub(f.release.began) < newFor,
 	}
 }
@@ -101,11 +109,11 @@ func (h *neighbourhood) supplies(v *view) bool {
 // lonely reports whether a file has too few neighbours outside the node's rack, or else inside. If hopeful is set,
 // links that are still being dialled count too.
 func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
-	sharers := 1 // A gateway that has partners needs half as many outside.
+	sharers := 1 // A gateway that has partners needs half as many outside, unless it may have to do without them.
 	var dialled, all []wire.Addr
 	for _, v := range f.views {
 		n := v.neighbour
-		if outside && v.partner() {
+		if outside && v.partner() && !f.release.owner {
 			sharers = 2
 		}
 		counts := n.outside == outside && (v.has != nil || (hopeful && !n.heard))

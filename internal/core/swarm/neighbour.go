@@ -14,6 +14,8 @@ type neighbourhood struct {
 	now        time.Time
 	rackID     uint32 // as in wire.Bitfield
 	neighbours []*neighbour
+	// urgent is set if the coordinator should have a report at once.
+	urgent bool
 }
 
 // neighbour is one link, and the peer at its other end.
@@ -40,9 +42,9 @@ type neighbour struct {
 	viewOf map[source.Key]*view // the same, by file
 	turn   int                  // the view to ask from next
 
-	// slow, proven and hoards are the neighbour's verdict on its own uplink, and told what it last heard of this node's.
-	slow, proven, hoards bool
-	told                 wire.Uplink
+	// These are the neighbour's verdict on its own uplink, and told what it last heard of this node's.
+	slow, proven, hoards, carries bool
+	told                          wire.Uplink
 
 	downloader
 	uploader

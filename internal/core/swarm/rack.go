@@ -38,6 +38,9 @@ type rack struct {
 	// These are for hoard.go. FromMate is when a mate last supplied a piece.
 	hoards   hoardWatch
 	fromMate time.Time
+	// These are for export.go and owner.go.
+	lead      lead
+	ownership ownership
 	// These are for holder.go. HolderExported is when a holder in the rack last sent a piece to another.
 	outlet         outlet
 	holderExported time.Time
@@ -111,7 +114,7 @@ func (s *Swarm) appoint(r *release) {
 func (k *rack) pickOutside(v *view) (choice pick.Choice, ok bool) {
 	f := v.file
 	share := k.share(f) // The node exports by it too.
-	if v.has.DifferenceCardinality(f.held) == 0 || k.leavesImportsToMates(f) {
+	if v.has.DifferenceCardinality(f.held) == 0 || k.leavesImportsToMates(f) || k.standsBy(f) {
 		return choice, false
 	}
 	if k.down.near(v.neighbour) {
@@ -189,7 +192,7 @@ func (k *rack) slowMate(n *neighbour) bool {
 func (k *rack) share(f *file) *bitset.BitSet {
 	gateways, place := uint(1), uint(binary.LittleEndian.Uint16(f.key.Digest[:]))
 	for _, v := range f.views {
-		if !v.partner() || !k.sound(v.neighbour) {
+		if !v.partner() || !k.sound(v.neighbour) || k.ownership.carries {
 			continue
 		}
 		if gateways++; v.neighbour.link.Peer().Compare(k.Self) < 0 {

@@ -16,6 +16,8 @@ type release struct {
 	began, wanted time.Time
 	// gateway is set once the node may take its files from other racks; see rack.go.
 	gateway bool
+	// owner is set if the node was its rack's first gateway; see owner.go.
+	owner bool
 	// pausedUntil is when the coordinator's last pause of the release ends; see share.go.
 	pausedUntil time.Time
 	// route is nil unless the release follows a plan; see route.go.

@@ -5,7 +5,7 @@
 // bitfields (view.go). A node that gains a piece announces it to the neighbours that lack it (news.go). One of them
 // picks it (picker.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go, slots.go).
 // Each node judges its own uplink (uplink.go), and times its suppliers (downlink.go). Pieces from other sites come only
-// under a lease (import.go), and those from other racks only through a few gateways (rack.go, export.go, holder.go, hoard.go, near.go).
+// under a lease (import.go), and those from other racks only through a few gateways (rack.go, owner.go, export.go, holder.go, hoard.go, near.go).
 //
 // A warm release may instead follow the coordinator's plan (route.go, relay.go, routewatch.go). share.go says which release
 // goes first on the node's port.
@@ -259,6 +259,8 @@ func (s *Swarm) Tick() {
 		s.slots.easeUplink()
 	}
 	s.rack.reviewHoards(s.order)
+	s.rack.reviewLead(s.order)
+	s.rack.reviewOwnership(s.order)
 	s.shareVerdict()
 	s.slots.updateSlots(s.order)
 	s.sharing.reviewUplink()

@@ -113,6 +113,8 @@ func (s *Swarm) Uplink() wire.Uplink {
 		Limiting: s.now.Sub(u.limited) < restTime,
 		Choked:   s.down.choked() && slices.ContainsFunc(s.order, (*file).wants),
 		Hoards:   s.rack.hoarding(),
+		Outruns:  s.rack.outruns(),
+		Carries:  s.rack.ownership.carries,
 		Capped:   s.now.Sub(u.capped) < forgetRateAfter,
 	}
 }
@@ -155,7 +157,8 @@ func (s *Swarm) shareVerdict() {
 	// Deltas ask so little of an uplink that they never prove it, and a holder would then send them on one link, and so one core.
 	verdict.Proven = verdict.Proven || slices.ContainsFunc(s.neighbours, (*neighbour).sendsDeltas)
 	for _, n := range s.neighbours {
-		if (n.told.Slow != verdict.Slow || n.told.Hoards != verdict.Hoards || (n.twin && n.told.Proven != verdict.Proven)) && !n.remote {
+		changed := n.told.Slow != verdict.Slow || n.told.Hoards != verdict.Hoards || (n.partner && n.told.Carries != verdict.Carries)
+		if (changed || (n.twin && n.told.Proven != verdict.Proven)) && !n.remote {
 			n.told = verdict
 			n.link.Send(new(verdict))
 		}

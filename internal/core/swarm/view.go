@@ -135,7 +135,7 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	n.partner = n.partner || v.partner()
 	f.invalidatePicks()
 	switch {
-	case v.leftToExporter(s.now):
+	case s.leftToExporter(v):
 		s.decline(v)
 		return
 	case !v.wanted() && !v.wants:

@@ -145,11 +145,11 @@ type Holding struct {
 	FromIndex bool
 	Helping   wire.Helping
 
-	file             *File
-	held             *bitset.BitSet // in state Partial
-	discounted       bool           // the member is accused, so the file's tally leaves this holding out
-	starved, gateway bool
-	rack             *Rack
+	file                    *File
+	held                    *bitset.BitSet // in state Partial
+	discounted              bool           // the member is accused, so the file's tally leaves this holding out
+	starved, gateway, owner bool
+	rack                    *Rack
 	// counted is its part in the file's sums, and places where it is in each list, from 1.
 	counted counted
 	places  [roles]int32
@@ -338,6 +338,7 @@ func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 	}
 	h.starved = report.Starved
 	h.gateway = h.Downloads() && (h.gateway || report.Gateway) // The report may have crossed the appointment.
+	h.owner = h.gateway && (h.owner || report.Owner)
 	h.count()
 	return f
 }

@@ -21,9 +21,12 @@ func (h *Holding) Rack() *Rack { return h.rack }
 // Gateway reports whether the member may take the file from other racks.
 func (h *Holding) Gateway() bool { return h.gateway }
 
+// Owner reports whether the member was the first gateway of its rack.
+func (h *Holding) Owner() bool { return h.owner }
+
 // Appoint makes the member a gateway for as long as it wants the file.
-func (h *Holding) Appoint() {
-	h.gateway = true
+func (h *Holding) Appoint(owner bool) {
+	h.gateway, h.owner = true, owner
 	h.count()
 }
 
