@@ -158,3 +158,9 @@ and these figures are the mesh's, with exporters.
 **The median fell to 1.75 times the limit**, from 1.88, 2.10 and 2.20 in the earlier runs. That is in the right direction, but one run on other machines does not prove that the exporters did it.
 The holder's rack still offers 19 to 27 MB/s to an uplink of 16, and racks lose about a fifth of their packets. The links here drop what exceeds their rate, and the simulation's links share it
 without loss. That difference is my guess for why the simulation gives 1.06. The next step is local: one rack behind a link that drops, in namespaces, with a plan that outlives one slow machine.
+
+## The fourth question, before the fourth run
+
+On one host, 24 racks behind links that drop now take 1.17 times the floor, where they took 1.5 to 1.7 ([an owner for a thin link](an-owner-for-a-thin-link.md)). That host can only give each rack 4 MiB/s, a quarter of the real rate,
+and I have had to guess how the borrowed machines' links queue and drop. A rack's owner also judges by the rates inside its rack, which there depend on four busy cores. Do the owners take charge on those machines, and
+how many uploads fill such a link? Forty machines can answer that: enough racks for a mesh, at a sixth of the price. The full size follows only for the finished build.

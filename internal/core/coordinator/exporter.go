@@ -101,11 +101,26 @@ func oneInEachRack(holdings []*availability.Holding) (firsts []*availability.Hol
 	return firsts
 }
 
-// needed reports whether several of the rack's machines have pieces that other racks wait for.
+// needed reports whether several of the rack's machines are far ahead of the other racks. A rack that has merely been the first to
+// finish a file goes on as it was.
 func (e *export) needed() bool {
 	return slices.ContainsFunc(e.files, func(r *availability.Rack) bool {
-		return count(r.Holdings, sealed) > 1 || slices.ContainsFunc(r.Gateways, func(h *availability.Holding) bool { return h.Member.Uplink.Outruns })
+		outruns := slices.ContainsFunc(r.Gateways, func(h *availability.Holding) bool { return h.Member.Uplink.Outruns })
+		return outruns || (count(r.Holdings, sealed) > 1 && farToGo(r))
 	})
+}
+
+// farToGo reports whether most of a sample of those that wait for a file outside a rack lack over a quarter of it.
+func farToGo(r *availability.Rack) bool {
+	wanters, far, near := r.Holdings[0].File().Tally().Wanters, 0, 0
+	for i := 0; i < len(wanters); i += len(wanters)/leastImporters + 1 {
+		if held := wanters[i].Held(); wanters[i].Rack() != r && 4*held.Count() < 3*held.Len() {
+			far++
+		} else if wanters[i].Rack() != r {
+			near++
+		}
+	}
+	return far > near
 }
 
 // reviewExport keeps one of a rack's machines appointed, and the others told.
