@@ -61,7 +61,8 @@ func (k *rack) keepBid(n *neighbour, r *request) {
 // reviewBids finds the bids that have been won, and withdraws those that are of no more use.
 func (k *rack) reviewBids() {
 	k.withdrawBids(func(b *bid) bool {
-		return !b.file.wants() || b.file.held.Test(uint(b.piece)) || (b.won && k.now.Sub(b.made) > k.patience()) || k.outbid(b)
+		return !b.file.wants() || b.file.held.Test(uint(b.piece)) || (b.won && k.now.Sub(b.made) > k.patience()) || k.outbid(b) ||
+			k.standsBy(b.file)
 	})
 	for _, b := range k.bids {
 		awaited := func(v *view) bool { return v.partner() && v.heard < b.serial && k.sound(v.neighbour) }

@@ -182,7 +182,7 @@ func (k *rack) lacksExportSlot(n *neighbour) bool {
 	}
 	free := max(minSlots/2, k.slots.allSlots()/float64(max(e.gateways, 1)))
 	if alone {
-		free = max(linkSlots, k.slots.allSlots()/2)
+		free = max(linkSlots, k.slots.allSlots())
 	}
 	for _, other := range k.neighbours {
 		if taken := k.slots.slotsTaken(other); other.outside && other != n && alone && !other.slow {

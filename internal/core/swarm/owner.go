@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -12,86 +13,83 @@ import (
 // Owners are introduced to owners, so those then send each other's racks all that leaves them, from one queue.
 
 const (
-	// A mate must get a piece portToSpare times as fast as the whole download goes, and lateFactor times as fast as one transfer from
-	// another rack. The first shows that the owner's port is not full, and the second that the rack's link is.
+	// An owner takes charge once single transfers to and from its mates are portToSpare times as fast as its whole download, and lateFactor
+	// times as fast as those from other racks. The first shows that its port is not full, and the second that the rack's link is.
 	portToSpare = 1.25
-	// The owner may be leastLag pieces behind the other racks, or one part in lagShare. Beyond that its own port may be at fault.
-	leastLag = 32
-	lagShare = 16
+	// An owner in charge takes nothing from its mates, and so cannot time its own downlink. It steps back when its download has fallen
+	// to slump of the best, and takes charge again if its mates then show that the port is sound.
+	slump = 0.6
 )
 
 // ownership is an owner's verdict.
 type ownership struct {
-	// carries is as in wire.Uplink, and doubted is since when the evidence has been against it, or zero.
+	// carries is as in wire.Uplink, and changed is when it last did.
 	carries bool
-	doubted time.Time
-	// intake is the sample of the download that began with so many bytes received, and rate the last one's result.
-	intake sample
-	rate   float64
+	changed time.Time
+	// intake is the sample of the download that began with so many bytes received. Rate is the mean of the last few, and best
+	// the highest since the verdict changed.
+	intake     sample
+	rate, best float64
+	// asked is when the coordinator was last asked for more neighbours ahead of a report.
+	asked time.Time
 }
 
 // reviewOwnership is called at each tick.
-func (k *rack) reviewOwnership(files []*file) {
-	o := &k.ownership
-	if took := k.now.Sub(o.intake.began); took >= sampleTime/2 {
-		o.rate = float64(k.down.received-o.intake.bytes) / took.Seconds()
-		o.intake = sample{k.now, k.down.received}
+func (s *Swarm) reviewOwnership() {
+	k, o := s.rack, &s.rack.ownership
+	if took := s.now.Sub(o.intake.began); took >= sampleTime/2 {
+		o.rate += (float64(s.down.received-o.intake.bytes)/took.Seconds() - o.rate) / 4
+		o.intake, o.best = sample{s.now, s.down.received}, max(o.best, o.rate)
 	}
-	switch able := k.couldCarry(files); {
-	case able && k.linkIsThin():
-		o.carries, o.doubted = true, time.Time{}
-	case o.doubted.IsZero() && able: // One sample may catch a burst, or a busy core.
-		o.doubted = k.now
-	case !able || k.now.Sub(o.doubted) > sampleTime:
-		o.carries = false
-	}
-}
-
-// couldCarry reports whether the node owns all that it brings into its rack, and keeps up with the other racks. A file that is still
-// coming from the origin starts in many racks at once, and needs every way out of them.
-func (k *rack) couldCarry(files []*file) bool {
-	pieces := 0
-	for _, f := range files {
-		if !f.gateway() || f.held == nil {
-			continue
-		}
-		if !f.release.owner || f.unchained || f.route() != nil {
-			return false
-		}
-		pieces += f.layout.Pieces()
-	}
-	ahead, outsiders := 0, 0
-	for _, n := range k.neighbours {
-		if pieces > 0 && n.outside && len(n.views) > 0 {
-			if outsiders++; n.lead() > max(leastLag, pieces/lagShare) {
-				ahead++
+	if carries := k.owns(s.order) && k.canCarry(); carries != o.carries {
+		o.carries, o.changed, o.best = carries, s.now, o.rate
+		for _, f := range s.order {
+			if f.gateway() {
+				k.promiseAgain(f, true)
 			}
 		}
 	}
-	return 2*ahead < outsiders && !k.up.slow() && !k.hoarding()
+	lonely := func(f *file) bool { return f.gateway() && !s.leavesExports(f) && s.lonely(f, true, true) }
+	if o.carries && s.now.Sub(o.asked) > stuckAfter && slices.ContainsFunc(s.order, lonely) {
+		o.asked, s.urgent = s.now, true
+	}
 }
 
-// lead returns how many more pieces the neighbour has than the node, of the files that the node wants.
-func (n *neighbour) lead() (pieces int) {
-	for _, v := range n.views {
-		if f := v.file; f.wants() && f.held != nil && v.has != nil {
-			pieces += int(v.has.Count()) - int(f.held.Count())
+// owns reports whether the node is the owner for all that it brings into its rack. A file that is still coming from the origin starts
+// in many racks at once, and needs every way out of them.
+func (k *rack) owns(files []*file) (owns bool) {
+	for _, f := range files {
+		if f.gateway() && f.held != nil {
+			if owns = f.release.owner && !f.unchained && f.route() == nil; !owns {
+				return false
+			}
 		}
 	}
-	return pieces
+	return owns && !k.up.slow() && !k.hoarding()
 }
 
-// linkIsThin compares the rates that mates have stated in their requests with those at which pieces enter the rack.
-func (k *rack) linkIsThin() bool {
+// canCarry compares the rates inside the rack with those at which pieces enter it.
+func (k *rack) canCarry() bool {
+	o, outside := &k.ownership, k.down.usual.outside
+	if o.carries {
+		return k.toMates() > lateFactor/2*outside && o.rate > slump*o.best
+	}
+	fromMates := k.now.Sub(k.fromMate) < k.now.Sub(o.changed) && k.now.Sub(o.changed) > sampleTime
+	return fromMates && outside > 0 && min(k.toMates(), k.down.usual.mates) > max(portToSpare*o.rate, lateFactor*outside)
+}
+
+// toMates returns the median of the rates that mates have stated in their requests, or zero.
+func (k *rack) toMates() float64 {
 	var rates []float64
 	for _, n := range k.neighbours {
-		if !n.outside && !n.remote && n.usual > 0 && k.now.Sub(n.traded) < restTime {
+		if !n.outside && !n.remote && n.usual > 0 && !math.IsInf(n.usual, 1) && k.now.Sub(n.traded) < restTime {
 			rates = append(rates, n.usual)
 		}
 	}
-	slices.Sort(rates)
-	outside := k.down.usual.outside
-	return len(rates) > 0 && outside > 0 && rates[(len(rates)-1)/2] > max(portToSpare*k.ownership.rate, lateFactor*outside)
+	if slices.Sort(rates); len(rates) == 0 {
+		return 0
+	}
+	return rates[(len(rates)-1)/2]
 }
 
 // standsBy reports whether the owner brings a file into the rack alone.
