@@ -109,11 +109,11 @@ func (h *neighbourhood) supplies(v *view) bool {
 // lonely reports whether a file has too few neighbours outside the node's rack, or else inside. If hopeful is set,
 // links that are still being dialled count too.
 func (s *Swarm) lonely(f *file, outside, hopeful bool) bool {
-	sharers := 1 // A gateway that has partners needs half as many outside, unless it may have to do without them.
+	sharers := 1 // A gateway that has partners needs half as many outside, unless they stand by.
 	var dialled, all []wire.Addr
 	for _, v := range f.views {
 		n := v.neighbour
-		if outside && v.partner() && !f.release.owner {
+		if outside && v.partner() && !s.rack.ownership.carries {
 			sharers = 2
 		}
 		counts := n.outside == outside && (v.has != nil || (hopeful && !n.heard))

@@ -50,7 +50,7 @@ func (s *Swarm) reviewOwnership() {
 		}
 	}
 	lonely := func(f *file) bool { return f.gateway() && !s.leavesExports(f) && s.lonely(f, true, true) }
-	if o.carries && s.now.Sub(o.asked) > stuckAfter && slices.ContainsFunc(s.order, lonely) {
+	if o.carries && s.now.Sub(o.asked) > sampleTime && slices.ContainsFunc(s.order, lonely) {
 		o.asked, s.urgent = s.now, true
 	}
 }
