@@ -46,6 +46,8 @@ const ExportTerm = 5 * time.Second
 type Export struct {
 	Key      source.Key `cbor:"1,keyasint"`
 	Exporter bool       `cbor:"2,keyasint,omitzero"`
+	// Ended says that the file has no exporter any more.
+	Ended bool `cbor:"3,keyasint,omitzero"`
 }
 
 func (Export) limit() int { return SmallMessage }

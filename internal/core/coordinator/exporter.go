@@ -17,8 +17,9 @@ const (
 	leastImporters = 8
 	// An appointment lasts for wire.ExportTerm, and is renewed after exportRenewal.
 	exportRenewal = wire.ExportTerm / 3
-	// If no new piece leaves a rack for exportPatience, beyond the time that reports take, all its machines may export again.
-	exportPatience = 3 * time.Second
+	// An exporter is judged over exportSample, beyond the time that reports take, and over no fewer than samplePieces.
+	exportSample = time.Second
+	samplePieces = 8
 	// importersPerExporter is how many gateways are sent to a new exporter.
 	importersPerExporter = 8
 )
@@ -35,12 +36,21 @@ type export struct {
 	// files are the rack's holdings of the wanted files that it has whole.
 	files    []*availability.Rack
 	exporter *availability.Member
-	// told has when each holding was last told who exports.
-	told map[*availability.Holding]time.Time
-	// abroad is how many pieces were outside the rack, as of moved. Failed is set if that stopped changing.
-	abroad uint
-	moved  time.Time
-	failed bool
+	told     []telling
+	// replaced are the exporters that have fallen off. When none is left to try, all the machines export.
+	replaced []*availability.Member
+	// abroad has how many pieces of each file were outside the rack at the last review. Left is how many have left since sampled,
+	// and best the most that have left in a second.
+	abroad  map[*availability.Rack]uint
+	left    uint
+	sampled time.Time
+	best    float64
+}
+
+// telling is when a holding was last told who exports.
+type telling struct {
+	*availability.Holding
+	at time.Time
 }
 
 // reviewExports is called at each tick, with the time between a member's reports. A plan sends each piece out once by itself.
@@ -70,9 +80,7 @@ func (w *mesh) reviewExports(now time.Time, reports time.Duration, wanted []*ava
 	}
 	w.exports, w.exporters = exports, map[*availability.Rack]*availability.Member{}
 	for _, e := range exports {
-		if e.exporter != nil || e.needed() {
-			w.reviewExport(now, exportPatience+2*reports, e)
-		}
+		w.reviewExport(now, exportSample+2*reports, e)
 	}
 }
 
@@ -101,13 +109,12 @@ func oneInEachRack(holdings []*availability.Holding) (firsts []*availability.Hol
 	return firsts
 }
 
-// needed reports whether several of the rack's machines are far ahead of the other racks. A rack that has merely been the first to
-// finish a file goes on as it was.
-func (e *export) needed() bool {
-	return slices.ContainsFunc(e.files, func(r *availability.Rack) bool {
-		outruns := slices.ContainsFunc(r.Gateways, func(h *availability.Holding) bool { return h.Member.Uplink.Outruns })
-		return outruns || (count(r.Holdings, sealed) > 1 && farToGo(r))
-	})
+// needed reports whether several of the rack's machines are far ahead of the other racks with a file. A rack that has merely been
+// the first to finish goes on as it was. So does one that is still downloading, unless its link is the limit.
+func (e *export) needed(r *availability.Rack) bool {
+	outruns := slices.ContainsFunc(r.Gateways, func(h *availability.Holding) bool { return h.Member.Uplink.Outruns })
+	_, exported := e.abroad[r]
+	return outruns || (count(r.Holdings, sealed) > 1 && (exported || farToGo(r)))
 }
 
 // farToGo reports whether most of a sample of those that wait for a file outside a rack lack over a quarter of it.
@@ -124,28 +131,34 @@ func farToGo(r *availability.Rack) bool {
 }
 
 // reviewExport keeps one of a rack's machines appointed, and the others told.
-func (w *mesh) reviewExport(now time.Time, patience time.Duration, e *export) {
-	var abroad uint
-	complete := true
-	for _, r := range e.files {
-		beyond := r.Holdings[0].File().Beyond(r)
-		abroad, complete = abroad+beyond.Count(), complete && beyond.All()
-	}
-	if abroad != e.abroad || complete || e.exporter == nil {
-		e.abroad, e.moved = abroad, now
-	}
-	if e.failed = e.failed || now.Sub(e.moved) > patience; e.failed {
-		return
+func (w *mesh) reviewExport(now time.Time, sample time.Duration, e *export) {
+	e.files = slices.DeleteFunc(e.files, func(r *availability.Rack) bool { return !e.needed(r) })
+	if e.exporter != nil && e.fallsOff(now, sample) {
+		e.replaced = append(e.replaced, e.exporter)
 	}
 	if best := e.choose(); best != e.exporter {
-		e.exporter, e.told, e.moved = best, nil, now
+		e.exporter, e.left, e.sampled, e.best = best, 0, now, 0
+		for i := range e.told {
+			e.told[i].at = time.Time{}
+		}
 		if best != nil {
 			w.sendImporters(e.files[0].Holdings[0].File(), best)
 		}
 	}
-	told := map[*availability.Holding]time.Time{}
+	w.tellExporter(now, e)
+}
+
+// tellExporter renews the appointment for the machines that other racks may ask, and ends it for the files that no longer need one.
+func (w *mesh) tellExporter(now time.Time, e *export) {
+	earlier := map[*availability.Holding]time.Time{}
+	for _, t := range e.told {
+		if earlier[t.Holding] = t.at; e.exporter == nil || !slices.Contains(e.files, t.Rack()) {
+			w.send(t.Member.Addr, &wire.Export{Key: t.File().Key, Ended: true})
+		}
+	}
+	e.told = nil
 	for _, r := range e.files {
-		if !e.serves(e.exporter, r) {
+		if !serves(e.exporter, r) {
 			continue
 		}
 		w.exporters[r] = e.exporter
@@ -153,17 +166,41 @@ func (w *mesh) reviewExport(now time.Time, patience time.Duration, e *export) {
 			if !sealed(h) && !h.Gateway() {
 				continue
 			}
-			if told[h] = e.told[h]; now.Sub(told[h]) >= exportRenewal {
-				told[h] = now
+			if now.Sub(earlier[h]) >= exportRenewal {
+				earlier[h] = now
 				w.send(h.Member.Addr, &wire.Export{Key: h.File().Key, Exporter: h.Member == e.exporter})
 			}
+			e.told = append(e.told, telling{h, earlier[h]})
 		}
 	}
-	e.told = told
+}
+
+// fallsOff reports whether pieces have stopped leaving the rack, or leave at under half of the exporter's best rate.
+func (e *export) fallsOff(now time.Time, sample time.Duration) bool {
+	abroad, complete := map[*availability.Rack]uint{}, true
+	for _, r := range e.files {
+		beyond := r.Holdings[0].File().Beyond(r)
+		abroad[r], complete = beyond.Count(), complete && beyond.All()
+		if before, known := e.abroad[r]; known && abroad[r] > before {
+			e.left += abroad[r] - before
+		}
+	}
+	e.abroad = abroad
+	took := now.Sub(e.sampled)
+	expected := e.best * took.Seconds()
+	if !complete && (took < sample || (max(float64(e.left), expected) < samplePieces && (e.best > 0 || took < 2*sample))) {
+		return false
+	}
+	fell := !complete && float64(2*e.left) <= expected
+	if !complete {
+		e.best = max(e.best, float64(e.left)/took.Seconds())
+	}
+	e.left, e.sampled = 0, now
+	return fell
 }
 
 // serves reports whether a member, which may be nil, has a file or is getting it.
-func (*export) serves(m *availability.Member, r *availability.Rack) bool {
+func serves(m *availability.Member, r *availability.Rack) bool {
 	if m == nil {
 		return false
 	}
@@ -172,17 +209,23 @@ func (*export) serves(m *availability.Member, r *availability.Rack) bool {
 }
 
 // choose returns the exporter, or nil. The present one stays while it is sound, since it knows what has left. A gateway that is ahead
-// of the other racks knows that too, and has links to them.
+// of the other racks knows that too, and has links to them. Otherwise the whole copy with the best uplink does.
 func (e *export) choose() (best *availability.Member) {
-	if m := e.exporter; m != nil && !m.Uplink.Slow && !m.Uplink.Choked && e.serves(m, e.files[0]) {
-		return m
+	sound := func(m *availability.Member) bool {
+		return serves(m, e.files[0]) && !m.Uplink.Slow && !m.Uplink.Choked && !slices.Contains(e.replaced, m)
+	}
+	if len(e.files) == 0 {
+		return nil
+	}
+	if sound(e.exporter) {
+		return e.exporter
 	}
 	for _, h := range e.files[0].Holdings {
 		switch m := h.Member; {
-		case m.Uplink.Slow || m.Uplink.Choked:
-		case m.Uplink.Outruns && e.serves(m, e.files[0]):
+		case !sound(m):
+		case m.Uplink.Outruns && !sealed(h):
 			return m
-		case sealed(h) && best == nil:
+		case sealed(h) && (best == nil || m.Uplink.Rate > best.Uplink.Rate):
 			best = m
 		}
 	}

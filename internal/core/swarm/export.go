@@ -26,6 +26,11 @@ func (s *Swarm) Export(m *wire.Export) {
 	if f == nil {
 		return
 	}
+	if m.Ended {
+		f.entry.appointed, f.entry.exporter = time.Time{}, false
+		s.announce(f)
+		return
+	}
 	f.entry.appointed, f.entry.exporter = s.now.Add(wire.ExportTerm), m.Exporter
 	for _, v := range slices.Clone(f.views) {
 		if !s.leftToExporter(v) {
@@ -57,10 +62,12 @@ func (h *neighbourhood) wholeInRack(f *file) bool {
 
 // lead compares the pieces that a gateway gains from a holder in its rack with those that leave the rack meanwhile.
 type lead struct {
-	// Since began, other racks have been waiting. Held and unexported are the counts of that moment.
+	// Since began, other racks have been waiting. The counts are of that moment.
 	began            time.Time
 	held, unexported int
+	sent, received   int64
 	until            time.Time // when the verdict ends
+	told             bool      // the verdict as of the last tick
 }
 
 // outruns reports whether the rack's link is the limit for a release that starts in the rack.
@@ -79,16 +86,17 @@ func (k *rack) reviewLead(files []*file) {
 		}
 	}
 	l := &k.lead
+	defer func() { k.urgent, l.told = k.urgent || k.outruns() != l.told, k.outruns() }()
 	gained, stayed := held-l.held, unexported-l.unexported
 	switch {
 	case !awaited, l.began.IsZero(), gained < 0:
 	case k.now.Sub(l.began) < lateAfter || gained < 2*wellAhead:
 		return
-	case 2*stayed > gained:
-		k.urgent = k.urgent || !k.outruns()
-		l.until = k.now.Add(restTime)
+	case 2*stayed > gained && float64(k.up.sent-l.sent)*float64(gained) >= float64(k.down.received-l.received)*float64(gained-stayed):
+		// The node has also sent as much as left the whole rack, so its uplink could carry that.
+		l.until = k.now.Add(2 * max(stuckAfter, k.now.Sub(l.began)))
 	}
-	l.began, l.held, l.unexported = time.Time{}, held, unexported
+	*l = lead{held: held, unexported: unexported, sent: k.up.sent, received: k.down.received, until: l.until, told: l.told}
 	if awaited {
 		l.began = k.now
 	}
