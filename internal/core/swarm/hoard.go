@@ -37,6 +37,8 @@ func (k *rack) noteSupply(n *neighbour, f *file, piece int) {
 // hoardWatch decides whether the node is hoarding.
 type hoardWatch struct {
 	reviewed, until time.Time
+	// clear is the last tick at which data waited for the network only on links to slow neighbours, which say nothing of this uplink.
+	clear time.Time
 	// sent and received are the node's totals at the last review.
 	sent, received int64
 }
@@ -46,6 +48,9 @@ func (k *rack) hoarding() bool { return k.now.Before(k.hoards.until) }
 
 // reviewHoards is called at each tick.
 func (k *rack) reviewHoards(files []*file) {
+	if !slices.ContainsFunc(k.neighbours, func(n *neighbour) bool { return n.delivery.Backlogged && !n.slow && !k.slowMate(n) }) {
+		k.hoards.clear = k.now
+	}
 	if k.Rack == "" || k.now.Sub(k.hoards.reviewed) < sampleTime/2+k.entryTime {
 		return
 	}
@@ -64,7 +69,7 @@ func (k *rack) reviewHoards(files []*file) {
 		h.pieces.CopyFull(&h.older)
 	}
 	// A sound uplink has a hoard too while it supplies mates that asked later, but sends as much as the node receives.
-	poor := k.up.clear.Before(k.hoards.reviewed) && 2*(k.up.sent-k.hoards.sent) < k.down.received-k.hoards.received
+	poor := k.hoards.clear.Before(k.hoards.reviewed) && 2*(k.up.sent-k.hoards.sent) < k.down.received-k.hoards.received
 	if stale >= leastHoard && poor {
 		k.hoards.until = k.now.Add(restTime)
 	}
