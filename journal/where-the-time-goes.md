@@ -164,3 +164,8 @@ without loss. That difference is my guess for why the simulation gives 1.06. The
 On one host, 24 racks behind links that drop now take 1.17 times the floor, where they took 1.5 to 1.7 ([an owner for a thin link](an-owner-for-a-thin-link.md)). That host can only give each rack 4 MiB/s, a quarter of the real rate,
 and I have had to guess how the borrowed machines' links queue and drop. A rack's owner also judges by the rates inside its rack, which there depend on four busy cores. Do the owners take charge on those machines, and
 how many uploads fill such a link? Forty machines can answer that: enough racks for a mesh, at a sixth of the price. The full size follows only for the finished build.
+
+## The fifth question, before the fifth run
+
+Forty machines could not show what only the full size has: reports that are three seconds apart, a mesh of 249 owners, group leaders, and the slowest of 250 machines. Do the owners hold there, with and without frozen racks, and who is last?
+A build that logs each piece which crosses a rack's link runs first. The finished build and b7b3db12 then run in turn on one set of machines.
