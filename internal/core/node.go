@@ -329,7 +329,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		n.revoke(msg.ID)
 	case *wire.Receipt:
 		n.hearReceipt(msg)
-	case *wire.Introduce, *wire.Plan, *wire.Pause, *wire.Spare, *wire.Export:
+	case *wire.Introduce, *wire.Plan, *wire.Pause, *wire.Allot, *wire.Export:
 		n.directSwarm(msg)
 	case *wire.Prove:
 		n.EnsureOpen(msg.Key)
@@ -396,8 +396,8 @@ func (n *Node) directSwarm(msg wire.Message) {
 		n.swarm.Pause(msg)
 	case *wire.Export:
 		n.swarm.Export(msg)
-	case *wire.Spare:
-		n.swarm.Spare(msg)
+	case *wire.Allot:
+		n.swarm.Allot(msg)
 	}
 }
 

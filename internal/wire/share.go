@@ -6,11 +6,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// MaxPause bounds Pause.For, and MaxSpared the releases of a Spare.
-const (
-	MaxPause  = time.Minute
-	MaxSpared = 64
-)
+// MaxPause bounds Pause.For.
+const MaxPause = time.Minute
 
 // MuchShorter reports whether a release with so many bytes left goes before one with more, on a link that others depend on.
 func MuchShorter(left, other int64) bool { return left <= other/4 }
@@ -29,15 +26,48 @@ func (Pause) limit() int { return SmallMessage }
 
 func (m *Pause) valid() bool { return m.For >= 0 && m.For <= MaxPause }
 
-// Spare tells a holder which releases other holders can supply, so that they come last on its uplink. It replaces any earlier one.
-type Spare struct {
-	// Releases are as in Request.
-	Releases []uint32 `cbor:"1,keyasint,omitempty"`
+// An Allot stands for AllotTerm, and has at most MaxLots lots and MaxAllotted files.
+const (
+	AllotTerm   = 5 * time.Second
+	MaxLots     = 256
+	MaxAllotted = 4096
+)
+
+// Allot tells a holder, for whose port several releases compete, which pieces it is to send before any others. It replaces any
+// earlier one.
+type Allot struct {
+	Lots []Lot `cbor:"1,keyasint,omitempty"`
 }
 
-func (Spare) limit() int { return SmallMessage }
+// Lot is some files that the same few holders have, and that the same releases wait for.
+type Lot struct {
+	// ID stays the same for as long as the lot lasts.
+	ID    uint64       `cbor:"1,keyasint"`
+	Files Fingerprints `cbor:"2,keyasint"`
+	// The holder's part is the pieces whose PlaceOf is at least From, and under To. Other holders have the rest.
+	From uint8 `cbor:"3,keyasint,omitzero"`
+	To   uint8 `cbor:"4,keyasint,omitzero"`
+	// Weight is the lot's share of the port, beside the weights of the others.
+	Weight uint32 `cbor:"5,keyasint,omitzero"`
+	// Urgent lots go first, whatever the weights of the others.
+	Urgent bool `cbor:"6,keyasint,omitzero"`
+}
 
-func (m *Spare) valid() bool { return len(m.Releases) <= MaxSpared }
+// Places is how finely a lot is divided among its holders.
+const Places = 64
+
+// PlaceOf returns the place of a piece, which repeats every Places pieces. Any range of places is spread evenly over a file, and
+// over many files of one piece.
+func PlaceOf(key source.Key, piece int) uint8 {
+	const stride = 39 // Places over the golden ratio
+	return uint8((piece*stride + int(key.Digest[0])) % Places)
+}
+
+func (Allot) limit() int { return SmallMessage }
+
+func (m *Allot) valid() bool {
+	return len(m.Lots) <= MaxLots && all(m.Lots, func(l Lot) bool { return l.From <= l.To && l.To <= Places && len(l.Files)%8 == 0 })
+}
 
 // ExportTerm is how long an Export stands.
 const ExportTerm = 5 * time.Second

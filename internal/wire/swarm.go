@@ -78,6 +78,8 @@ type Request struct {
 	Ahead bool `cbor:"10,keyasint,omitzero"`
 	// Relayed says that the sender will pass the piece on as it arrives, and so needs its leaves.
 	Relayed bool `cbor:"9,keyasint,omitzero"`
+	// Starved says that no other peer has lately sent the sender any of the release.
+	Starved bool `cbor:"20,keyasint,omitzero"`
 	// End, if set, is the start of the first block that the sender does not want.
 	End int64 `cbor:"30,keyasint,omitzero"`
 	// These are for ForRanges links. Relay asks for a whole piece from the receiver's memory, and Midstates for the piece's midstates.
@@ -97,6 +99,8 @@ type Ready struct {
 	Key source.Key `cbor:"1,keyasint,omitzero"`
 	// Pieces, if set, are those of that file that have yet to leave the sender's rack.
 	Pieces Bits `cbor:"2,keyasint,omitempty"`
+	// Allotted says that the sender has a part of that file to pass on, as in [Lot]. It asks for requests for that file, with OrAny.
+	Allotted bool `cbor:"20,keyasint,omitzero"`
 }
 
 // Pass gives up the room that a Ready reserved, and the sender's place in line.

@@ -57,7 +57,7 @@ var examples = []Message{
 	&Prove{Key: key},
 	&Introduce{Key: key, Peers: []Addr{addr}},
 	&Bringing{Key: key, Pieces: []int{0}},
-	&Pause{Release: 1, For: time.Second}, &Spare{Releases: []uint32{1}}, &Export{Key: key, Exporter: true},
+	&Pause{Release: 1, For: time.Second}, &Allot{Lots: []Lot{{ID: 1, Files: make(Fingerprints, 8), From: 1, To: 2, Weight: 3, Urgent: true}}}, &Export{Key: key, Exporter: true},
 	&Plan{Release: 1, Parents: []Addr{addr, addr}}, &PlanFailing{Release: 1, Trouble: LeftPlan}, &Follows{Stripes: 3, Early: 1},
 	&Exported{Key: key},
 	&Notice{Key: key, Problem: trouble},

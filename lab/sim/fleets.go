@@ -62,7 +62,7 @@ func unequalDemand(seed uint64) (rows []Workload) {
 		s.Stagger(time.Second)
 		rows = append(rows, Workload{fmt.Sprint("unequal-demand-", copies), s, Target{Ratio: 1.1, Slack: 3 * time.Second, Origin: 0.02}})
 	}
-	return rows
+	return append(rows, contestedHolders(seed)...)
 }
 
 // massLoss has the spot machines, nine in ten, vanish in mid-release, and be replaced.

@@ -3,6 +3,8 @@ package swarm
 import (
 	"maps"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // newFor is how long a release counts as new after its first file was wanted.
@@ -22,6 +24,28 @@ type release struct {
 	pausedUntil time.Time
 	// route is nil unless the release follows a plan; see route.go.
 	route *route
+	// supplier sent the last piece, at supplied. Before is when anyone else last did.
+	supplier         wire.Addr
+	supplied, before time.Time
+}
+
+func (r *release) noteSupply(now time.Time, from wire.Addr) {
+	if r == nil {
+		return
+	}
+	if from != r.supplier {
+		r.supplier, r.before = from, r.supplied
+	}
+	r.supplied = now
+}
+
+// dependsOn reports whether nobody but some peer has lately sent any of the release. It may be nil.
+func (r *release) dependsOn(now time.Time, peer wire.Addr) bool {
+	const lately = 2 * stuckAfter
+	if r == nil || now.Sub(r.began) < lately || now.Sub(r.pausedUntil) < lately {
+		return false
+	}
+	return now.Sub(r.supplied) > lately || (peer == r.supplier && now.Sub(r.before) > lately)
 }
 
 // tag returns the release as a wire.Request names it. It may be nil.

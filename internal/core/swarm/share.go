@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -51,22 +52,25 @@ type sharing struct {
 	up    *uplink
 	down  *downlink
 	slots *slots
+	lots  *allotment
 
 	out, in linkShare
 	// firstLeft is what the downlink's first release has left.
 	firstLeft int64
-	// spared are as in the last wire.Spare.
-	spared []uint32
+	// pauses has until when each paused release is not to be sent.
+	pauses map[uint32]time.Time
 	// received is how many bytes had come by the tick at counted.
 	received int64
 	counted  time.Time
 }
 
-// Spare takes the releases that other holders can supply.
-func (s *Swarm) Spare(m *wire.Spare) { s.sharing.spared = m.Releases }
-
-// Pause stops the node's requests for a release for a while, or lets them go on.
+// Pause stops the node's trade in a release for a while, or lets it go on.
 func (s *Swarm) Pause(m *wire.Pause) {
+	g := s.sharing
+	if maps.DeleteFunc(g.pauses, func(_ uint32, until time.Time) bool { return s.now.After(until) }); g.pauses == nil {
+		g.pauses = map[uint32]time.Time{}
+	}
+	g.pauses[uint32(m.Release)] = s.now.Add(m.For)
 	r := s.releases[m.Release]
 	if r == nil {
 		return
@@ -79,12 +83,7 @@ func (s *Swarm) Pause(m *wire.Pause) {
 }
 
 // outranks reports whether one neighbour's release goes before another's on the uplink, and does not merely share it.
-func (g *sharing) outranks(a, b *neighbour) bool {
-	if spared := slices.Contains(g.spared, a.release); spared != slices.Contains(g.spared, b.release) {
-		return !spared
-	}
-	return wire.MuchShorter(a.left(), b.left())
-}
+func (g *sharing) outranks(a, b *neighbour) bool { return wire.MuchShorter(a.left(), b.left()) }
 
 // left returns about how many bytes the neighbour lacks of the release that it last asked for.
 func (n *neighbour) left() (bytes int64) {
@@ -110,7 +109,7 @@ func (g *sharing) reviewUplink() {
 	}
 	var first *neighbour
 	for _, n := range samples {
-		if len(samples) == 1 || n.slow || (n.uploading && g.up.stalled(n)) {
+		if len(samples) == 1 || g.lots.last != nil || n.slow || (n.uploading && g.up.stalled(n)) {
 			continue
 		}
 		if v := n.view(n.asked); (v == nil || !v.file.wants()) && n.unsentFile() == nil {
@@ -135,6 +134,9 @@ func (g *sharing) reviewUplink() {
 
 // holdsUpload reports whether a neighbour must leave the uplink to the first release. None waits much over a second for that.
 func (g *sharing) holdsUpload(n *neighbour) bool {
+	if g.lots.holdsUpload(n) || (g.now.Before(g.pauses[n.release]) && g.lots.claims[n] == nil) {
+		return true
+	}
 	if !g.out.limits(n.release) {
 		return false
 	}
@@ -173,6 +175,15 @@ func (g *sharing) behind(f *file) bool {
 
 // paused reports whether the coordinator has paused a wanted file's release.
 func (g *sharing) paused(f *file) bool { return g.now.Before(f.release.pausedUntil) }
+
+// hasSooner reports whether a neighbour that has put the node in line may have pieces of a release that goes first. It must be told, since
+// it ranks the node by its last request.
+func (g *sharing) hasSooner(n *neighbour) bool {
+	return n.waitsFor != nil && slices.ContainsFunc(n.views, func(v *view) bool {
+		f := v.file
+		return !v.exhausted && f.wants() && f.release.left < n.waitsFor.left && !g.holdsRequest(f)
+	})
+}
 
 // holdsRequest reports whether a wanted file must leave the downlink to a shorter release. It keeps one supplier unless it is paused.
 func (g *sharing) holdsRequest(f *file) bool {

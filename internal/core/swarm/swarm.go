@@ -8,7 +8,7 @@
 // under a lease (import.go), and those from other racks only through a few gateways (rack.go, owner.go, export.go, holder.go, hoard.go, near.go).
 //
 // A warm release may instead follow the coordinator's plan (route.go, relay.go, routewatch.go). share.go says which release
-// goes first on the node's port.
+// goes first on the node's port, and lots.go which pieces a holder sends when several releases compete for it.
 //
 // When something goes wrong, a slow transfer is moved to another neighbour (late.go), a peer that sends wrong data is
 // banned (offence.go), one that sends nothing is reported to the coordinator (suspect.go), and a file with the wrong
@@ -99,6 +99,7 @@ type Swarm struct {
 	slots   *slots
 	picker  *picker
 	rack    *rack
+	lots    *allotment
 	sharing *sharing
 
 	// undersupplied is set if, at the last tick, the neighbours had many pieces that the node had not been able to
@@ -132,6 +133,7 @@ type file struct {
 	// unsent are the pieces that the rest of the site may be able to get only from this node: no good uploader gave
 	// them to it, and it has passed them to none.
 	unsent     *bitset.BitSet
+	allotted   allotted
 	views      []*view
 	entry      entry
 	repair     repair
@@ -153,7 +155,8 @@ func New(cfg Config) *Swarm {
 	s.slots = &slots{neighbourhood: h, up: s.up, count: minSlots}
 	s.picker = &picker{neighbourhood: h, down: s.down}
 	s.rack = &rack{neighbourhood: h, up: s.up, down: s.down, slots: s.slots, picker: s.picker}
-	s.sharing = &sharing{neighbourhood: h, up: s.up, down: s.down, slots: s.slots}
+	s.lots = &allotment{neighbourhood: h, up: s.up, slots: s.slots}
+	s.sharing = &sharing{neighbourhood: h, up: s.up, down: s.down, slots: s.slots, lots: s.lots}
 	return s
 }
 
@@ -195,6 +198,7 @@ func (s *Swarm) Load(key source.Key, state wire.State, held *bitset.BitSet) {
 	f.state = state
 	f.held = held
 	f.unsent.InPlaceIntersection(held)
+	s.lots.mark(f)
 	s.reviewRepair(f)
 	s.announce(f)
 }
@@ -263,6 +267,8 @@ func (s *Swarm) Tick() {
 	s.reviewOwnership()
 	s.shareVerdict()
 	s.slots.updateSlots(s.order)
+	s.lots.measure()
+	s.lots.review(s.order)
 	s.sharing.reviewUplink()
 	s.rack.reviewOutlet()
 	s.undersupplied = !s.up.resting() && !s.down.crawling && s.Backlog().Unasked >= wellAhead

@@ -179,7 +179,7 @@ func (s *Swarm) gain(f *file, piece int) bool {
 			v.tell()
 		}
 	}
-	s.cancel(func(r *request) bool { return r.file == f && r.piece == piece && r.job == nil })
+	s.cancel(func(r *request) bool { return r.file == f && r.piece == piece && r.job == nil && !r.allotted })
 	s.serveParked(f, piece)
 	return true
 }

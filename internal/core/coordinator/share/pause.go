@@ -1,6 +1,7 @@
 package share
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,42 +9,56 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A pause costs the long release no more than the short one's bytes would have on a full link, and a little to start and
-// stop. So a short release that is slow for its own reasons cannot hold a long one up.
+// A pause lasts for as long as the short release makes good use of the links: it must come at least half as fast as the long one did.
+// So a short release that is slow for its own reasons cannot hold a long one up.
 
 const (
-	// leastPause is the least that is worth it. A pause may last for as long again, and pauseFactor times what the short release should take.
-	leastPause  = 250 * time.Millisecond
-	pauseFactor = 1.25
+	// leastPause is the least that is worth it.
+	leastPause = 250 * time.Millisecond
+	// The short release may fall behind leastPace of the long one's by graceTime, in which it starts, and its last pieces spread.
+	leastPace = 0.5
+	graceTime = 1500 * time.Millisecond
 	// After a pause, a release runs for at least one part in restShare of that time, so that none stops.
 	restShare = 9
+	// A release stops for the sake of a few of its askers for one part in stopShare of its time, at most.
+	stopShare = 3
+	// clearTime is how long a mesh stops, so that those who ask for the short release next are heard at once. On full links a lookup takes over a second.
+	clearTime = 700 * time.Millisecond
 	// Where only a rack's link is shared, that may have room for both. The short release has trialTime to reach keepsUp of the
-	// long one's rate.
-	trialTime = 400 * time.Millisecond
-	keepsUp   = 0.7
+	// long one's pace.
+	trialTime = 600 * time.Millisecond
+	keepsUp   = 0.6
 )
 
 // pause is one release's for another. It is kept while both are wanted, so that it happens once.
 type pause struct {
 	long, short uint64
-	// members are those that are paused, and nil once the pause has ended.
-	members      []*availability.Member
-	began, until time.Time
+	// members are those that have been told of it, and all is as in wire.Pause.
+	members []*availability.Member
+	all     bool
+	// until is when it ends at the latest, and lapses when it does unless the short release gains more than it had at the last review.
+	began, until, lapses time.Time
+	gained               float64
 }
 
-// reviewPauses ends the pauses whose short releases are over, and begins those that are due. The demands are in order of size.
+// reviewPauses ends the pauses that are of no more use, and begins those that are due. The demands are in order of size.
 func (s *Sharer) reviewPauses(now time.Time, demands []*demand) {
-	s.pauses = slices.DeleteFunc(s.pauses, func(p *pause) bool {
-		over := s.began[p.short].IsZero()
-		if over && now.Before(p.until) {
-			s.tell(p.members, &wire.Pause{Release: p.long})
-			p.until = now
+	find := func(release uint64) *demand {
+		if i := slices.IndexFunc(demands, func(d *demand) bool { return d.release == release }); i >= 0 {
+			return demands[i]
 		}
-		return s.began[p.long].IsZero() || (over && p.rested(now))
+		return nil
+	}
+	s.pauses = slices.DeleteFunc(s.pauses, func(p *pause) bool {
+		long, short := find(p.long), find(p.short)
+		if long != nil && now.Before(p.until) {
+			s.prolong(now, p, long, short)
+		}
+		return long == nil || (short == nil && p.rested(now))
 	})
 	for i, long := range demands {
 		for _, short := range demands[:i] {
-			if wire.MuchShorter(short.size, long.size) && s.mayPause(now, long, short) {
+			if short.outranks(long, 0) && s.mayPause(now, long, short) {
 				s.considerPause(now, long, short)
 			}
 		}
@@ -58,62 +73,107 @@ func (s *Sharer) mayPause(now time.Time, long, short *demand) bool {
 	})
 }
 
-func (s *Sharer) tell(members []*availability.Member, m *wire.Pause) {
-	for _, member := range members {
-		s.send(member.Addr, m)
-	}
+// timeFor returns how long some bytes of a short release may take.
+func (d *demand) timeFor(bytes float64) time.Duration {
+	return time.Duration(min(bytes/(leastPace*d.pace), wire.MaxPause.Seconds()) * float64(time.Second))
 }
 
-// considerPause pauses the askers of the long release that share a link with the short one.
+// mayStop reports whether all of the release's askers may stop for so long, and counts that if so.
+func (d *demand) mayStop(length time.Duration) bool {
+	may := (d.stopped + length).Seconds() < float64(d.size)/d.pace/stopShare
+	if may {
+		d.stopped += length
+	}
+	return may
+}
+
+func (d *demand) wantedBy(members []*availability.Member) bool {
+	return slices.ContainsFunc(members, func(m *availability.Member) bool { return d.lackedBy(m) > d.later })
+}
+
+// considerPause pauses the members that use a link for both releases.
 func (s *Sharer) considerPause(now time.Time, long, short *demand) {
-	askers, hurried := long.askers(), short.askers()
-	if len(askers) == 0 || len(hurried) == 0 {
+	if long.pace == 0 || float64(short.left) < long.pace*leastPause.Seconds() {
 		return
 	}
-	// Where ports or racks' links are full, a machine sends about as fast as it receives.
-	rates := make([]int64, len(askers))
-	for i, m := range askers {
-		rates[i] = m.Uplink.Rate
-	}
-	slices.Sort(rates)
-	rate, last := float64(rates[len(rates)/2]), hurried[len(hurried)-1]
-	left := short.left(last)
-	if rate == 0 || float64(left) < rate*leastPause.Seconds() || !wire.MuchShorter(left, long.left(askers[0])) {
-		return
-	}
-	tried := last.Reported.Sub(s.began[short.release])
-	slow := tried >= trialTime && float64(short.size-left) < keepsUp*rate*tried.Seconds()
-	members := sharing(long, short, slow)
+	tried := now.Sub(short.began)
+	members := s.sharing(long, short, tried >= trialTime && short.gained < keepsUp*long.pace*tried.Seconds())
 	if len(members) == 0 {
 		return
 	}
-	if s.planned(long.release) && 2*len(members) >= len(askers) { // Their children would stop anyway.
-		members = askers
+	length := min(graceTime+long.timeFor(float64(short.left)), wire.MaxPause)
+	p := &pause{long: long.release, short: short.release, began: now, until: now.Add(length), lapses: now.Add(graceTime), gained: short.gained}
+	askers := long.askers(math.MaxInt)
+	if s.planned(long.release) { // The children of those that pause would stop anyway.
+		p.all = 2*len(members) >= len(askers) || long.mayStop(long.timeFor(leastPace*float64(short.left)))
+	} else if len(members) < len(askers) && long.wantedBy(short.askers(sampleSize)) && long.mayStop(clearTime) {
+		for _, m := range askers {
+			s.send(m.Addr, &wire.Pause{Release: long.release, For: clearTime, All: true})
+		}
 	}
-	length := min(leastPause+time.Duration(pauseFactor*float64(left)/rate*float64(time.Second)), wire.MaxPause)
-	s.pauses = append(s.pauses, &pause{long: long.release, short: short.release, members: members, began: now, until: now.Add(length)})
-	s.tell(members, &wire.Pause{Release: long.release, For: length, All: len(members) == len(askers)})
+	s.pauses, long.pausedUntil = append(s.pauses, p), p.until
+	s.widen(now, p, long, members)
 }
 
-// sharing returns the askers of the long release that use a link which the short one needs: a port of one of its askers or
-// its only holder, or the link of a rack that it enters or leaves. Racks count only if the short release has been slow, or
+// prolong ends a pause, or takes in the members that have begun to share links since. The short release is nil if it is over.
+func (s *Sharer) prolong(now time.Time, p *pause, long, short *demand) {
+	if short != nil {
+		p.lapses, p.gained = now.Add(min(p.lapses.Sub(now)+long.timeFor(short.gained-p.gained), graceTime)), short.gained
+	}
+	if short != nil && now.Before(p.lapses) {
+		s.widen(now, p, long, s.sharing(long, short, false))
+		return
+	}
+	p.until, long.pausedUntil = now, now
+	for _, m := range p.members {
+		s.send(m.Addr, &wire.Pause{Release: p.long})
+	}
+}
+
+// widen tells some members of a pause, unless they know of it.
+func (s *Sharer) widen(now time.Time, p *pause, long *demand, members []*availability.Member) {
+	if p.all {
+		members = append(members, long.askers(math.MaxInt)...)
+	}
+	told := make(map[*availability.Member]bool, len(p.members))
+	for _, m := range p.members {
+		told[m] = true
+	}
+	for _, m := range members {
+		if !told[m] {
+			told[m], p.members = true, append(p.members, m)
+			s.send(m.Addr, &wire.Pause{Release: p.long, For: p.until.Sub(now), All: p.all})
+		}
+	}
+}
+
+// sharing returns the members that use a link for the long release which the short one needs: a port of one of its askers or
+// its holders, or the link of a rack that it enters or leaves. Racks count only if the short release has been slow, or
 // shares ports too.
-func sharing(long, short *demand, slow bool) []*availability.Member {
-	askers, holders := long.askers(), short.lead.Tally().Sealed
+func (s *Sharer) sharing(long, short *demand, slow bool) (members []*availability.Member) {
+	askers := long.askers(math.MaxInt)
 	ports, racks := map[*availability.Member]bool{}, map[string]bool{}
-	for _, m := range short.askers() {
+	for _, m := range short.askers(math.MaxInt) {
 		ports[m], racks[m.Rack] = true, true
 	}
-	if len(holders) == 1 {
-		holder := holders[0].Member
-		if theirs := long.lead.Tally().Sealed; len(theirs) == 1 && theirs[0].Member == holder {
+	holders := short.lead.Tally().Sealed
+	for _, h := range holders {
+		m := h.Member
+		if len(holders) > maxParts || !s.MayPlan(short.release, m) {
+			continue
+		}
+		ports[m], racks[m.Rack] = true, true
+		if theirs := m.Holding(long.lead.Key); theirs == nil || theirs.State != wire.Sealed || !s.MayPlan(long.release, m) {
+			continue
+		}
+		if s.planned(long.release) {
 			return askers
 		}
-		ports[holder], racks[holder.Rack] = true, true
+		members = append(members, m)
 	}
-	crosses := len(racks) > 1 || len(holders) > 1
+	crosses := len(racks) > 1 || len(holders) != 1
 	crowded := crosses && (slow || slices.ContainsFunc(askers, func(m *availability.Member) bool { return ports[m] }))
-	return slices.DeleteFunc(askers, func(m *availability.Member) bool {
+	return append(members, slices.DeleteFunc(askers, func(m *availability.Member) bool {
 		return !ports[m] && (!crowded || m.Rack == "" || !racks[m.Rack])
-	})
+	})...)
 }
