@@ -41,7 +41,7 @@ func (s *Swarm) moveLateTransfers(n *neighbour) {
 		elsewhere := slices.ContainsFunc(r.file.views, func(v *view) bool {
 			return v.has != nil && v.has.Test(uint(r.piece)) && !v.barred() && better(v.neighbour)
 		})
-		if elsewhere && !r.cancelled && !r.file.repair.guided && (hopeless || r.route == nil || r.file.route() == nil || r.file.route().overdue(r.file, r.piece)) {
+		if elsewhere && !r.cancelled && !r.file.repair.guided && (hopeless || r.route == nil || r.file.route() == nil) {
 			s.withdraw(n, r)
 			s.deprioritise(n)
 		}

@@ -13,7 +13,7 @@ const (
 	newsShare    = 100
 	maxNewsPause = 100 * time.Millisecond
 	// Under a plan children are told at once, and the other neighbours need to know little until the plan ends.
-	plannedNewsPause = 100 * time.Millisecond
+	plannedNewsPause = time.Second
 )
 
 // sendHaves announces newly gained pieces to the neighbours. If it is too soon for that, it returns when to try again.
@@ -52,7 +52,7 @@ func (f *file) nearlyWhole() bool {
 }
 
 func (f *file) newsPause(now time.Time) time.Duration {
-	if r := f.route(); r != nil {
+	if r := f.route(); r != nil && !r.loose {
 		return plannedNewsPause
 	}
 	if f.nearlyWhole() {

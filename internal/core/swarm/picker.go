@@ -51,19 +51,6 @@ func (p *picker) pickExcept(v *view, except *bitset.BitSet) (pick.Choice, bool) 
 	if !p.healthy(v.neighbour) {
 		offer.KeepScarce()
 	}
-	if r := v.file.route(); r != nil {
-		o := r.arrearsOf(v.file).overdue.Words()
-		for i := range offer.Open {
-			if i < len(o) {
-				offer.Open[i] &= o[i]
-			} else {
-				offer.Open[i] = 0
-			}
-		}
-		c, ok := p.policy(v, offer).Choose(offer)
-		c.Copies = max(c.Copies, 1)
-		return c, ok
-	}
 	return p.policy(v, offer).Choose(offer)
 }
 

@@ -50,8 +50,6 @@ type route struct {
 	// fresh are the pieces that the parents have announced, oldest first, until they are requested.
 	fresh []announcement
 	watch routeWatch
-	promised, offered []announcement
-	arrears map[*file]*arrears
 }
 
 type announcement struct {
@@ -81,7 +79,7 @@ func (f *file) route() *route {
 // leftToPlan reports whether the plan keeps the mesh from asking the neighbour for the file.
 func (v *view) leftToPlan() bool {
 	r := v.file.route()
-	return r != nil && r.arrearsOf(v.file).overdue.DifferenceCardinality(v.file.held) == 0
+	return r != nil && (!r.loose || v.neighbour.outside)
 }
 
 // Follow takes the node's place in a plan, or the end of the plan.
@@ -95,7 +93,7 @@ func (s *Swarm) Follow(m *wire.Plan) {
 		return
 	}
 	if release.route == nil {
-		release.route = &route{arrears: map[*file]*arrears{}}
+		release.route = &route{}
 	}
 	r := release.route
 	r.leading, r.relays = m.Leading, allStripes&^stripeSet(m.Probes)
@@ -148,17 +146,9 @@ func (s *Swarm) invalidatePicks() {
 // noteFresh is called when a neighbour announces a piece that the node lacks.
 func (v *view) noteFresh(now time.Time, piece int) {
 	r := v.file.route()
-	if r == nil || v.has.Test(uint(piece)) {
+	if r == nil || !r.from(v.neighbour).has(piece) || v.has.Test(uint(piece)) {
 		return
 	}
-	if a := r.arrearsOf(v.file); !a.offered.Test(uint(piece)) {
-		a.offered.Set(uint(piece))
-		r.offered = append(r.offered, announcement{v.file, piece, now})
-	}
-	if !r.from(v.neighbour).has(piece) {
-		return
-	}
-	r.promised = append(r.promised, announcement{v.file, piece, now})
 	r.fresh, r.heard = append(r.fresh, announcement{v.file, piece, now}), now
 	if !v.neighbour.twin {
 		r.watch.announced(now, piece)
@@ -267,14 +257,6 @@ func (s *Swarm) askFresh(r *route, a announcement) bool {
 			best = v
 		}
 	}
-	if best != nil && r.overdue(f, a.piece) && (best.neighbour.outside || !best.neighbour.hasRoomInStripe(a.piece)) {
-		return true
-	}
-	if best != nil && best.neighbour.outside && f.inRack(a.piece) {
-		r.arrearsOf(f).overdue.Set(uint(a.piece))
-		f.invalidatePicks()
-		return true
-	}
 	if best == nil || !best.neighbour.hasRoomInStripe(a.piece) {
 		return best == nil
 	}
@@ -304,7 +286,7 @@ func (n *neighbour) window() float64 { return n.rate * (planHorizon + 2*n.roundT
 func (s *Swarm) askAhead(r *route, f *file, piece int) {
 	const leastAhead, mostAhead = 2, 8
 	n := s.neighbourAt(r.parents[wire.StripeOf(piece)], s.Site)
-	if n == nil {
+	if n == nil || (r.loose && !n.outside) {
 		return
 	}
 	for range min(leastAhead+planHorizon/cmp.Or(r.watch.gap(), time.Second), mostAhead) {
@@ -315,7 +297,7 @@ func (s *Swarm) askAhead(r *route, f *file, piece int) {
 			return
 		}
 		v := n.view(f.key)
-		if v != nil && v.wants && f.held != nil && !v.has.Test(uint(piece)) && !f.held.Test(uint(piece)) && !f.asked.Test(uint(piece)) && !r.overdue(f, piece) {
+		if v != nil && v.wants && f.held != nil && !v.has.Test(uint(piece)) && !f.held.Test(uint(piece)) && !f.asked.Test(uint(piece)) {
 			s.ask(n, &request{file: f, piece: piece, route: r, ahead: true}, false)
 		}
 	}
@@ -371,12 +353,6 @@ func (p *picker) pickOlder(r *route, n *neighbour, stripes stripeSet) (best *vie
 		}
 		offer := p.offerOf(v, f.asked)
 		offer.KeepPattern(stripes.pattern())
-		if !v.sealed {
-			o := r.arrearsOf(f).overdue.Words()
-			for i := range min(len(o), len(offer.Open)) {
-				offer.Open[i] &^= o[i]
-			}
-		}
 		choice, ok := pick.Earliest{}.Choose(offer)
 		if !ok {
 			continue
@@ -425,19 +401,22 @@ func (s *Swarm) reviewRoute(release *release) {
 		lost, imports = lost || n == nil, imports || (n != nil && n.outside)
 	}
 	s.chooseEarly(r)
-	s.reviewArrears(r)
-	if imports {
-		s.appoint(release)
-	}
 	symptom := r.watch.review(s.now, lacked, lost)
 	switch {
 	case symptom == noSymptom:
 	case symptom == stopped:
 		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.StripeStopped})
-	case symptom == idle:
+	case symptom == lagging && r.leading && imports:
 		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.SlowSource})
-	case symptom == lagging:
+	case symptom == lagging && r.leading:
 		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.RackLags})
+		r.loose = true
+		s.invalidatePicks()
+	case symptom == idle && r.loose:
+	case symptom == idle && s.Rack != "":
+		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.SlowSource})
+		r.loose = true
+		s.invalidatePicks()
 	default:
 		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.LeftPlan})
 		s.leavePlan(release)

@@ -3,7 +3,6 @@ package plan
 import (
 	"cmp"
 	"math"
-"os"
 	"slices"
 	"time"
 
@@ -86,7 +85,7 @@ type place struct {
 	children uint8
 	// leading is as in wire.Plan. Probes is set if the member waits for whole pieces where it is a leaf, to see whether its port
 	// has time to spare. One below each holder does, and all do once the top of the trees has seemed slow.
-	leading, probes, demoted bool
+	leading, probes bool
 	// suspected is when the member was last asked to show that it is running.
 	suspected time.Time
 }
@@ -108,8 +107,8 @@ func (b *broadcast) asks(h *availability.Holding) {
 		b.files = append(b.files, h.File())
 	}
 	switch {
-	case b.phase == ended, b.closed && xLate == 0, b.places[h.Member] != nil:
-	case xLate == 0 && h.Held().None() && b.underWay():
+	case b.phase == ended, b.closed, b.places[h.Member] != nil:
+	case h.Held().None() && b.underWay():
 		b.end("a machine asked late", h.Member.Addr)
 	default:
 		if b.admit(h.Member); len(b.places) > maxMembers || len(b.racks) > maxRacks {
@@ -230,8 +229,9 @@ func (b *broadcast) review(now time.Time) {
 		switch {
 		case !p.Present(), !waiting && slices.ContainsFunc(b.files, lacks):
 			b.remove(now, p)
-		case p.Uplink.Slow && !p.demoted:
-			b.demote(now, p)
+		case p.Uplink.Slow:
+			b.end("a machine's uplink is slow", p.Addr)
+			return
 		case !b.closed:
 			b.closed = !waiting
 		}
@@ -311,7 +311,7 @@ func (b *broadcast) rearrange(now time.Time) {
 	var dependent [][]*place
 	for _, r := range b.racks {
 		for _, p := range r.places {
-			p.children, p.probes = 0, false
+			p.children, p.probes = 0, b.topChanged
 		}
 		if r.holder == nil {
 			dependent = append(dependent, r.places)
@@ -391,21 +391,5 @@ func (b *broadcast) judgeSuspects(now time.Time) {
 		p := b.suspects[0]
 		b.suspects = b.suspects[1:]
 		b.remove(now, p)
-	}
-}
-
-var xLate = len(os.Getenv("LATE"))
-
-func (b *broadcast) demote(now time.Time, p *place) {
-	for _, r := range b.racks {
-		if i := slices.Index(r.places, p); i >= 0 && !p.demoted {
-			p.demoted = true
-			j := len(r.places) - 1
-			for j > i && r.places[j].demoted {
-				j--
-			}
-			r.places[i], r.places[j] = r.places[j], r.places[i]
-			b.changed = true
-		}
 	}
 }

@@ -74,18 +74,10 @@ func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire
 		p.send(m.Addr, &wire.Plan{Release: complaint.Release})
 	case complaint.Trouble == wire.LeftPlan:
 		b.end("a machine's link to a parent lagged, or a stripe stopped for long, or the machine was paused", m.Addr)
-	case complaint.Trouble == wire.RackLags:
-		for _, parent := range b.places[m].parents {
-			if parent.parents[0] != nil && parent.parents[0].parents[0] == nil && b.places[parent.Member] == parent {
-				b.demote(now, parent)
-				break
-			}
-		}
+	case complaint.Trouble == wire.RackLags && !b.farAhead(b.places[m]):
+		b.end("a machine in the holder's rack lagged", m.Addr)
 	case complaint.Trouble == wire.SlowSource:
-		if top := b.places[m].ancestors(0); len(top) > 0 && !b.topChanged {
-			b.topChanged = true
-			b.demote(now, top[len(top)-1])
-		}
+		b.changeTop(m)
 	case complaint.Trouble == wire.StripeStopped:
 		b.suspect(now, slices.Concat(b.places[m].ancestors(0), b.places[m].ancestors(1)))
 	}
