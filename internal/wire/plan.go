@@ -25,9 +25,8 @@ type Plan struct {
 	// Probes has a bit for each stripe whose pieces the member asks for only once its parent has all of them. Those transfers
 	// show how fast the member's link could be.
 	Probes uint8 `cbor:"6,keyasint,omitzero"`
-	// Leading is set if other racks depend on the member's rack, and it is in the holder's rack or takes pieces from there. A
-	// link that is slower than the holder's port is then no fault of the plan: it may be the only way out of that rack.
-	Leading bool `cbor:"5,keyasint,omitzero"`
+	// Edge is set if nobody depends on the member, so that it need not complain of its links.
+	Edge bool `cbor:"7,keyasint,omitzero"`
 	// Confirm asks for a report at once, to show that the member is running.
 	Confirm bool `cbor:"4,keyasint,omitzero"`
 }
@@ -42,6 +41,10 @@ func (m *Plan) valid() bool {
 type PlanFailing struct {
 	Release uint64  `cbor:"1,keyasint"`
 	Trouble Trouble `cbor:"2,keyasint,omitzero"`
+	// Laggard is the machine at fault, for Lagging: a parent, or the member itself. If there is none, the member has left the plan.
+	Laggard Addr `cbor:"3,keyasint,omitzero"`
+	// Rate is how many bytes a second a piece has just come at, for SlowSource.
+	Rate int64 `cbor:"4,keyasint,omitzero"`
 }
 
 // Trouble is what is wrong with a member's supply under a Plan.
@@ -51,16 +54,18 @@ type Trouble uint8
 const (
 	// StripeStopped says that the member is waiting for a stripe that has stopped.
 	StripeStopped Trouble = iota
-	// SlowSource says that the top of the trees is slower than the links around it: the way out of the holder's rack lags, or
-	// the member's port is mostly idle. The member goes on.
+	// SlowSource says that the member's port is mostly idle.
 	SlowSource
-	// RackLags says that a link inside the holder's rack is slower than the holder's port. The member takes from all its mates.
-	RackLags
-	// LeftPlan says that the member has turned to the mesh.
-	LeftPlan
+	_
+	// Lagging says that a link from a parent keeps falling behind.
+	Lagging
+	// LeftPlan, with no Laggard, says that the member has turned to the mesh.
+	LeftPlan = Lagging
 )
 
-func (m *PlanFailing) valid() bool { return m.Trouble <= LeftPlan }
+func (m *PlanFailing) valid() bool {
+	return m.Trouble <= Lagging && (!m.Laggard.IsValid() || validAddr(m.Laggard)) && m.Rate >= 0
+}
 
 func (PlanFailing) limit() int { return SmallMessage }
 

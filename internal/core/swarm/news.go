@@ -52,7 +52,7 @@ func (f *file) nearlyWhole() bool {
 }
 
 func (f *file) newsPause(now time.Time) time.Duration {
-	if r := f.route(); r != nil && !r.loose {
+	if f.route() != nil {
 		return plannedNewsPause
 	}
 	if f.nearlyWhole() {

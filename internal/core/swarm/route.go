@@ -34,16 +34,14 @@ func (set stripeSet) pattern() uint64 { return uint64(set) * 0x5555555555555555 
 // route is the node's place in the plan for one release.
 type route struct {
 	parents [wire.Stripes]wire.Addr
-	// leading is as in wire.Plan. Relays are the stripes that the node does not probe, and early those that it takes while
+	// edge is as in wire.Plan. Relays are the stripes that the node does not probe, and early those that it takes while
 	// their pieces are still arriving at the parent.
-	leading       bool
+	edge          bool
 	relays, early stripeSet
 	// lastOlder is the stripe of the last request for a piece that had not been announced.
 	lastOlder stripeSet
 	// heard is when a parent last announced a piece.
 	heard time.Time
-	// loose is set once the node may also take pieces from its mates; see reviewRoute.
-	loose bool
 	// wide is set while one connection to a parent has fallen well behind, as it does when a core is the limit. Only then are more
 	// used, since TCP shares a port by connections, and they would take from the parent's other child.
 	wide bool
@@ -77,10 +75,7 @@ func (f *file) route() *route {
 }
 
 // leftToPlan reports whether the plan keeps the mesh from asking the neighbour for the file.
-func (v *view) leftToPlan() bool {
-	r := v.file.route()
-	return r != nil && (!r.loose || v.neighbour.outside)
-}
+func (v *view) leftToPlan() bool { return v.file.route() != nil }
 
 // Follow takes the node's place in a plan, or the end of the plan.
 func (s *Swarm) Follow(m *wire.Plan) {
@@ -96,7 +91,7 @@ func (s *Swarm) Follow(m *wire.Plan) {
 		release.route = &route{}
 	}
 	r := release.route
-	r.leading, r.relays = m.Leading, allStripes&^stripeSet(m.Probes)
+	r.edge, r.relays = m.Edge, allStripes&^stripeSet(m.Probes)
 	s.chooseEarly(r)
 	for stripe, parent := range m.Parents {
 		if parent == r.parents[stripe] {
@@ -151,7 +146,7 @@ func (v *view) noteFresh(now time.Time, piece int) {
 	}
 	r.fresh, r.heard = append(r.fresh, announcement{v.file, piece, now}), now
 	if !v.neighbour.twin {
-		r.watch.announced(now, piece)
+		r.watch.announced(now, piece, v.file.layout.Length(piece))
 	}
 	for _, q := range v.neighbour.requests {
 		if q.ahead && q.file == v.file && q.piece == piece {
@@ -286,7 +281,7 @@ func (n *neighbour) window() float64 { return n.rate * (planHorizon + 2*n.roundT
 func (s *Swarm) askAhead(r *route, f *file, piece int) {
 	const leastAhead, mostAhead = 2, 8
 	n := s.neighbourAt(r.parents[wire.StripeOf(piece)], s.Site)
-	if n == nil || (r.loose && !n.outside) {
+	if n == nil {
 		return
 	}
 	for range min(leastAhead+planHorizon/cmp.Or(r.watch.gap(), time.Second), mostAhead) {
@@ -378,9 +373,8 @@ func (s *Swarm) reviewRoutes() {
 	}
 }
 
-// reviewRoute has the coordinator look for a machine that has stopped. At other trouble the node leaves the plan, which ends
-// it for all. But where the links between racks are the limit, the mesh can take over inside one rack, and the trees go on
-// between them. The route is then loose.
+// reviewRoute tells the coordinator of a machine that has stopped or lags. If that brings no cure, the node leaves the plan, which
+// ends it for all.
 func (s *Swarm) reviewRoute(release *release) {
 	r := release.route
 	if s.now.Sub(release.pausedUntil) < leastPatience { // The others' pauses end a little sooner or later.
@@ -395,31 +389,60 @@ func (s *Swarm) reviewRoute(release *release) {
 			lacked |= f.lackedStripes()
 		}
 	}
-	lost, imports := false, false
-	for _, parent := range r.parents {
-		n := s.neighbourAt(parent, s.Site)
-		lost, imports = lost || n == nil, imports || (n != nil && n.outside)
-	}
 	s.chooseEarly(r)
-	symptom := r.watch.review(s.now, lacked, lost)
+	lost := s.neighbourAt(r.parents[0], s.Site) == nil || s.neighbourAt(r.parents[1], s.Site) == nil
+	symptom, laggard := r.watch.review(s.now, lacked, lost), s.findLaggard(r)
+	complain := func(m wire.PlanFailing) {
+		m.Release = release.number
+		s.Tell(&m)
+	}
 	switch {
-	case symptom == noSymptom:
-	case symptom == stopped:
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.StripeStopped})
-	case symptom == lagging && r.leading && imports:
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.SlowSource})
-	case symptom == lagging && r.leading:
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.RackLags})
-		r.loose = true
-		s.invalidatePicks()
-	case symptom == idle && r.loose:
-	case symptom == idle && s.Rack != "":
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.SlowSource})
-		r.loose = true
-		s.invalidatePicks()
-	default:
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.LeftPlan})
+	case symptom == abandoned, r.watch.complaints > maxComplaints:
+		complain(wire.PlanFailing{Trouble: wire.LeftPlan})
 		s.leavePlan(release)
+	case laggard.IsValid():
+		complain(wire.PlanFailing{Trouble: wire.Lagging, Laggard: laggard})
+	case symptom == stopped:
+		complain(wire.PlanFailing{Trouble: wire.StripeStopped})
+	}
+	if rate := r.watch.spareRate(s.now, lacked&^r.relays); rate > 0 {
+		complain(wire.PlanFailing{Trouble: wire.SlowSource, Rate: int64(rate)})
+	}
+}
+
+// findLaggard returns the machine that keeps a stripe behind, if one does. A slow port of the node's own holds up both stripes.
+func (s *Swarm) findLaggard(r *route) (laggard wire.Addr) {
+	var links [wire.Stripes]linkState
+	for _, a := range r.fresh {
+		links[wire.StripeOf(a.piece)].backlog++
+	}
+	shared := r.parents[0] == r.parents[1]
+	for _, n := range s.neighbours {
+		for stripe := range links {
+			if r.from(n).has(stripe) && shared {
+				links[stripe].progress += n.progress / wire.Stripes
+			} else if r.from(n).has(stripe) {
+				links[stripe].progress += n.progress
+			}
+		}
+		for _, q := range n.requests {
+			if q.route == r && !q.cancelled && !q.announced.IsZero() && r.from(n).has(q.piece) {
+				links[wire.StripeOf(q.piece)].backlog++
+			}
+		}
+	}
+	if r.edge {
+		return laggard
+	}
+	switch lagging := r.watch.lagging(s.now, links); {
+	case lagging == 0:
+		return laggard
+	case lagging == allStripes && !shared:
+		return s.Self
+	case lagging.has(0):
+		return r.parents[0]
+	default:
+		return r.parents[1]
 	}
 }
 

@@ -15,8 +15,16 @@ const (
 	gapSamples = 16
 	// hopTime is how long a stripe's first piece may take over each hop, while nothing shows how fast pieces come.
 	hopTime = 500 * time.Millisecond
-	// lagRate is the share of its time that a link may steadily lose. The mesh would lose as much.
-	lagRate = 0.05
+	// A link lags once it has brought under lagShare of its stripe's rate for lagTime, or lagGaps gaps, and has fallen lagPieces further
+	// behind. lagTime outlasts a retransmission timeout, since one delay says nothing about the link.
+	lagShare  = 0.88
+	lagTime   = 400 * time.Millisecond
+	lagGaps   = 3
+	lagPieces = 2
+	// maxComplaints is how often the node says that a link lags, before it gives up waiting for other parents.
+	maxComplaints = 2
+	// idleFactor is how many times as long as a piece took the next must be awaited, for the port to have time to spare.
+	idleFactor = 3
 	// mendTime is how long the coordinator has, beyond the node's patience, to replace a member that has stopped.
 	mendTime = 1500 * time.Millisecond
 )
@@ -28,10 +36,6 @@ const (
 	noSymptom symptom = iota
 	// stopped: a stripe has brought nothing for a while. The coordinator can mend that, if a machine above has stopped.
 	stopped
-	// idle: a stripe seldom has a request open, so something above the node is much slower than its own link.
-	idle
-	// lagging: a stripe's pieces keep coming longer after their announcements, or far more slowly than the other stripe's.
-	lagging
 	// abandoned: a stripe has stopped, and has not been mended.
 	abandoned
 )
@@ -41,8 +45,8 @@ type routeWatch struct {
 	stripes [wire.Stripes]stripeWatch
 	// since is when a stripe was found to have stopped, or zero. Reported is when review last said so.
 	since, reported time.Time
-	// disturbed is when a parent last went on after a stop, or a stripe that had begun got a new parent.
-	disturbed time.Time
+	// complaints counts the times that a link was found to lag, since the node last got a new parent.
+	complaints int
 }
 
 type stripeWatch struct {
@@ -54,14 +58,29 @@ type stripeWatch struct {
 	// arrivals is the time between the stripe's pieces, and supply what its parents have announced.
 	arrivals meanGap
 	supply   tally
-	// lag is how long the last piece took from its announcement, and usualLag how long it might have. Slipped is when a
-	// longer lag was last accepted as usual.
-	lag, usualLag time.Duration
-	slipped       time.Time
-	// open counts the requests to parents. Idle is for how long there has been none, from sampled until counted.
-	open             int
-	idle             time.Duration
-	sampled, counted time.Time
+	lag      lag
+	// open counts the requests to parents, and asked is when the first of them was made.
+	open  int
+	asked time.Time
+	// took is how long the last piece was awaited, if it was the only one, until spareRate has reported that.
+	took time.Duration
+}
+
+// linkState is what a stripe's parent has sent in all, and how many pieces it has announced that have yet to come.
+type linkState struct {
+	progress int64
+	backlog  int
+}
+
+// lag is how far a link has fallen behind its stripe.
+type lag struct {
+	// The current sample began at sampled, in this state.
+	sampled time.Time
+	state   linkState
+	// deficit is in bytes. It began to grow at a backlog of from, and has grown for lasted.
+	deficit float64
+	from    int
+	lasted  time.Duration
 }
 
 // meanGap is the mean of about the last gapSamples times between two events.
@@ -79,37 +98,35 @@ func (m *meanGap) add(gap time.Duration) {
 type tally struct {
 	first, last time.Time
 	count       int
+	bytes       int64
 }
 
 // gap returns the mean time between the events. A stop, and the burst that follows it, cancel out.
 func (t tally) gap() time.Duration { return t.last.Sub(t.first) / time.Duration(max(t.count-1, 1)) }
 
+// piece returns the mean size of an event.
+func (t tally) piece() float64 { return float64(t.bytes) / float64(max(t.count, 1)) }
+
 // announced is called when a parent announces a piece.
-func (w *routeWatch) announced(now time.Time, piece int) {
+func (w *routeWatch) announced(now time.Time, piece int, bytes int64) {
 	t := &w.stripes[wire.StripeOf(piece)].supply
-	if t.count > 0 && w.gap() > 0 && now.Sub(t.last) > w.patience() {
-		w.disturbed = now
-	}
-	*t = tally{first: cmp.Or(t.first, now), last: now, count: t.count + 1}
+	*t = tally{first: cmp.Or(t.first, now), last: now, count: t.count + 1, bytes: t.bytes + bytes}
 }
 
 // restart is called when a stripe gets a new parent.
 func (w *routeWatch) restart(now time.Time, stripe, depth int) {
 	s := &w.stripes[stripe]
-	if w.gap() > 0 {
-		w.disturbed = now
-	}
-	*s = stripeWatch{moved: now, depth: depth, arrivals: s.arrivals, supply: s.supply, open: s.open, sampled: now, counted: now}
-	w.since = time.Time{}
+	*s = stripeWatch{moved: now, depth: depth, arrivals: s.arrivals, supply: s.supply, open: s.open}
+	w.since, w.complaints = time.Time{}, 0
 }
 
 // count takes a change in the number of open requests for the stripe of a piece.
 func (w *routeWatch) count(now time.Time, piece, change int) {
 	s := &w.stripes[wire.StripeOf(piece)]
 	if s.open == 0 {
-		s.idle += now.Sub(s.counted)
+		s.asked = now
 	}
-	s.open, s.counted = s.open+change, now
+	s.open += change
 }
 
 // arrived takes a piece of the route's release. Announced is when a parent announced it, if one did. Steady is set if the piece
@@ -122,9 +139,8 @@ func (w *routeWatch) arrived(now time.Time, piece int, announced time.Time, stea
 	} else if s.flowing {
 		s.arrivals.add(min(gap, patientPieces*w.gap())) // One stop must not pass for a slow link.
 	}
-	if !announced.IsZero() {
-		s.lag = now.Sub(announced)
-		s.usualLag = min(s.lag, cmp.Or(s.usualLag, s.lag)+time.Duration(lagRate*float64(gap)))
+	if s.took = 0; !announced.IsZero() && s.open == 0 && !s.asked.IsZero() {
+		s.took = now.Sub(s.asked)
 	}
 	s.moved, s.flowing = now, s.flowing || steady
 }
@@ -141,11 +157,10 @@ func (w *routeWatch) patience() time.Duration { return max(leastPatience, patien
 
 // review is called at each tick, with the stripes that the node still needs, and whether a link to a parent has ended.
 func (w *routeWatch) review(now time.Time, lacked stripeSet, lost bool) symptom {
-	stalled, lags := lost && lacked != 0, false
+	stalled := lost && lacked != 0
 	for stripe := range w.stripes {
 		if lacked.has(stripe) {
 			stalled = stalled || w.stalled(now, &w.stripes[stripe])
-			lags = w.lags(now, &w.stripes[stripe], &w.stripes[1-stripe]) || lags
 		}
 	}
 	if !stalled {
@@ -153,17 +168,12 @@ func (w *routeWatch) review(now time.Time, lacked stripeSet, lost bool) symptom 
 	} else if w.since.IsZero() {
 		w.since = now
 	}
-	idle0, idle1 := w.oftenIdle(now, 0), w.oftenIdle(now, 1)
 	switch {
-	case lags:
-		return lagging
 	case stalled && now.Sub(w.since) > w.patience()+mendTime+w.refill():
 		return abandoned
 	case stalled && now.Sub(w.reported) > w.patience():
 		w.reported = now
 		return stopped
-	case (idle0 || idle1) && lacked == allStripes:
-		return idle
 	default:
 		return noSymptom
 	}
@@ -184,37 +194,55 @@ func (w *routeWatch) stalled(now time.Time, s *stripeWatch) bool {
 	return now.Sub(s.moved) > allowed
 }
 
-// lags forgives one delay. The mesh could not make that up either, and the link may be as fast as ever. It also forgives a stripe
-// that nearly keeps the pace of its supply. A parent that is catching up announces faster than any link can follow, and ending a
-// plan costs about a sixth of the time.
-func (w *routeWatch) lags(now time.Time, s, other *stripeWatch) bool {
-	allowed := max(leastPatience, patientPieces*s.supply.gap()) / 2 // The arrivals are as slow as the link that is in doubt.
-	if s.lag < allowed {                                            // The link has made up for any delay.
-		s.slipped = time.Time{}
+// lagging is called at each tick. If a stripe's link lags, it returns that stripe, and the other too if that is falling behind.
+func (w *routeWatch) lagging(now time.Time, links [wire.Stripes]linkState) (behind stripeSet) {
+	lags := false
+	for stripe := range w.stripes {
+		s := &w.stripes[stripe]
+		lags = s.lags(now, links[stripe]) || lags
+		if s.lag.deficit > s.supply.piece()/2 {
+			behind |= 1 << stripe
+		}
 	}
-	if s.supply.count < gapSamples/2 || s.lag-s.usualLag <= allowed {
-		own, others := s.arrivals, other.arrivals
-		return min(own.samples, others.samples) == gapSamples && own.mean > lateFactor*others.mean
+	if !lags {
+		return 0
 	}
-	again := now.Sub(s.slipped).Seconds()*lagRate < allowed.Seconds()
-	s.usualLag, s.slipped = s.lag, now
-	tolerated := s.supply.gap() * 5 / 4
-	if now.Sub(w.disturbed) < mendTime+w.refill() { // Siblings catch up at each other's expense.
-		tolerated *= 2
-	}
-	return again && (s.arrivals.mean > tolerated || s.lag > 2*mendTime)
+	w.complaints++
+	w.stripes[0].lag, w.stripes[1].lag = lag{}, lag{}
+	return behind
 }
 
-// oftenIdle ends a sample that is long enough, and reports whether a stripe had no request open for two thirds of it. A stripe
-// that fills half of a port is idle for half of the time at most. A sample in which a stripe stopped does not count.
-func (w *routeWatch) oftenIdle(now time.Time, stripe int) bool {
-	w.count(now, stripe, 0)
-	s := &w.stripes[stripe]
-	length, idle := now.Sub(s.sampled), s.idle
-	steady := s.flowing && w.gap() > 0 && w.since.IsZero()
-	if steady && length < max(2*leastPatience, w.patience()) {
+// lags compares what a link brings with the mean rate of its stripe. A parent that is catching up announces faster than any link can follow.
+func (s *stripeWatch) lags(now time.Time, link linkState) bool {
+	l, gap := &s.lag, s.supply.gap()
+	took, before := now.Sub(l.sampled), l.state
+	if l.sampled.IsZero() || gap == 0 || link.backlog < lagPieces || link.progress < before.progress {
+		*l = lag{sampled: now, state: link, from: link.backlog}
 		return false
 	}
-	s.sampled, s.idle = now, 0
-	return steady && 3*idle > 2*length
+	if took < gap {
+		return false
+	}
+	short := lagShare*s.supply.piece()*took.Seconds()/gap.Seconds() - float64(link.progress-before.progress)
+	if l.deficit+short <= 0 {
+		*l = lag{sampled: now, state: link, from: link.backlog}
+		return false
+	}
+	if l.sampled, l.state, l.deficit = now, link, l.deficit+short; short <= 0 {
+		return false
+	}
+	l.lasted += took
+	return l.lasted >= max(lagTime, lagGaps*gap) && link.backlog >= l.from+lagPieces && l.deficit > s.supply.piece()/2
+}
+
+// spareRate returns how fast the last piece of one of some stripes came, if the next is long in being announced, and otherwise zero.
+func (w *routeWatch) spareRate(now time.Time, stripes stripeSet) float64 {
+	for stripe := range w.stripes {
+		s := &w.stripes[stripe]
+		if took := s.took; stripes.has(stripe) && took > 0 && s.open == 0 && now.Sub(s.moved) > (idleFactor-1)*took {
+			s.took = 0
+			return s.supply.piece() / took.Seconds()
+		}
+	}
+	return 0
 }

@@ -55,8 +55,12 @@ type broadcast struct {
 	places map[*availability.Member]*place
 	// closed is set once a member has finished. The mesh then has whole copies to serve newcomers from.
 	closed bool
-	// topChanged is set by changeTop.
-	topChanged bool
+	// holders are the best first. Source is the one that supplies the racks that have none.
+	holders []*holder
+	source  *holder
+	// peak is the best pace of any holder, and port the best rate at which a member has had a piece. Probed is set once that has been acted on.
+	peak, port float64
+	probed     bool
 	// changed is set if the members or the holders have, since the trees were arranged.
 	changed  bool
 	arranged time.Time
@@ -69,30 +73,31 @@ type broadcast struct {
 
 // rack is the members that have one name of a rack, or none.
 type rack struct {
-	name   string
+	name string
+	// places are those that pass pieces on. Edge is one that does not, or nil.
 	places []*place
-	// holder supplies the rack's first member, or is nil. Some rack has one while the plan is running.
-	holder *availability.Member
+	edge   *place
+	// holder is one of the rack's own machines, and supplies its first member. It may be nil.
+	holder *holder
 }
 
 // place is a member's, or a holder's, place in the trees.
 type place struct {
 	*availability.Member
+	rack *rack // nil for a holder
 	// parents are nil for a holder, and for a member that has yet to be arranged. Told is what the member was last sent.
 	parents [wire.Stripes]*place
 	told    assignment
 	// children has a bit for each stripe in which the member has any.
 	children uint8
-	// leading is as in wire.Plan. Probes is set if the member waits for whole pieces where it is a leaf, to see whether its port
-	// has time to spare. One below each holder does, and all do once the top of the trees has seemed slow.
-	leading, probes bool
-	// suspected is when the member was last asked to show that it is running.
+	// suspected is when the machine was last asked to show that it is running.
 	suspected time.Time
 }
 
+// assignment is as in wire.Plan.
 type assignment struct {
 	parents [wire.Stripes]wire.Addr
-	leading bool
+	edge    bool
 	probes  uint8
 }
 
@@ -109,7 +114,7 @@ func (b *broadcast) asks(h *availability.Holding) {
 	switch {
 	case b.phase == ended, b.closed, b.places[h.Member] != nil:
 	case h.Held().None() && b.underWay():
-		b.end("a machine asked late", h.Member.Addr)
+		b.moveToEdge(b.admit(h.Member), "a machine asked late")
 	default:
 		if b.admit(h.Member); len(b.places) > maxMembers || len(b.racks) > maxRacks {
 			b.end("too many machines or racks asked", wire.Addr{})
@@ -128,37 +133,65 @@ func (b *broadcast) pieces(of *place) (all, held int) {
 	return all, held
 }
 
-// pacer returns the member that shows how far the release has come: the first outside the holders' racks, or else the first of all.
-func (b *broadcast) pacer() *place {
-	return b.racks[max(slices.IndexFunc(b.racks, (*rack).dependent), 0)].places[0]
-}
-
-// underWay reports whether it is too late to take in a machine that has nothing. Such a machine fills its gaps through links
-// that have no room for that, and the mesh does better.
+// underWay reports whether it is too late for a machine that has nothing to supply others. It would fill its gaps through links
+// that have no room for that.
 func (b *broadcast) underWay() bool {
 	if len(b.racks) == 0 {
 		return false
 	}
-	all, held := b.pieces(b.pacer())
+	// The first member outside the holders' racks shows how far the release has come.
+	pacer := b.racks[max(slices.IndexFunc(b.racks, (*rack).dependent), 0)].members()[0]
+	all, held := b.pieces(pacer)
 	return held > max(minPieces, all/lateShare)
 }
 
-// farAhead reports whether a member is so far ahead of the other racks that its own pace does not hold them up.
-func (b *broadcast) farAhead(p *place) bool {
-	_, own := b.pieces(p)
-	_, theirs := b.pieces(b.pacer())
-	return own > 3*theirs/2+2*minPieces
+func (r *rack) dependent() bool { return r.holder == nil }
+
+// members returns a new list of the rack's.
+func (r *rack) members() []*place {
+	if r.edge != nil {
+		return append(slices.Clone(r.places), r.edge)
+	}
+	return slices.Clone(r.places)
 }
 
-func (r *rack) dependent() bool { return r.holder == nil || r.holder.Rack != r.name }
-
-func (b *broadcast) admit(m *availability.Member) {
+func (b *broadcast) admit(m *availability.Member) *place {
 	i := slices.IndexFunc(b.racks, func(r *rack) bool { return r.name == m.Rack })
 	if i < 0 {
 		i, b.racks = len(b.racks), append(b.racks, &rack{name: m.Rack})
 	}
-	p := &place{Member: m}
-	b.racks[i].places, b.places[m], b.changed = append(b.racks[i].places, p), p, true
+	p := &place{Member: m, rack: b.racks[i]}
+	p.rack.places, b.places[m], b.changed = append(p.rack.places, p), p, true
+	return p
+}
+
+// moveToEdge has a member take the copy that the trees have to spare, and supply nobody. Its rack goes to the bottom of the trees,
+// where that copy is. If the copy is taken, the plan ends.
+func (b *broadcast) moveToEdge(p *place, cause string) {
+	r := p.rack
+	if r.edge == p {
+		return
+	}
+	if b.phase != running || r.edge != nil || (b.fedBySource(r) && b.sourceEdges() > 0) {
+		b.end(cause, p.Addr)
+		return
+	}
+	r.places, r.edge, b.changed = replaceWithLast(r.places, p), p, true
+	if r.dependent() {
+		b.racks = append(replaceWithLast(b.racks, r), r)
+	}
+}
+
+func (b *broadcast) fedBySource(r *rack) bool { return r.dependent() || r.holder == b.source }
+
+// sourceEdges counts the members at the edge of the source's trees.
+func (b *broadcast) sourceEdges() (count int) {
+	for _, r := range b.racks {
+		if r.edge != nil && b.fedBySource(r) {
+			count++
+		}
+	}
+	return count
 }
 
 // remove gives a member's place to the last of its rack, and an empty rack's to the last rack, so that few others get new
@@ -169,8 +202,13 @@ func (b *broadcast) remove(now time.Time, p *place) {
 	}
 	delete(b.places, p.Member)
 	b.changed = true
-	r := b.racks[slices.IndexFunc(b.racks, func(r *rack) bool { return slices.Contains(r.places, p) })]
-	if r.places = replaceWithLast(r.places, p); len(r.places) == 0 {
+	r := p.rack
+	if r.edge == p {
+		r.edge = nil
+	} else {
+		r.places = replaceWithLast(r.places, p)
+	}
+	if len(r.places) == 0 && r.edge == nil {
 		b.racks = replaceWithLast(b.racks, r)
 	}
 	b.suspect(now, r.places[max(len(r.places)-maxMates, 0):])
@@ -185,7 +223,7 @@ func replaceWithLast[T comparable](list []T, gone T) []T {
 // members returns a new list of those that are in the trees.
 func (b *broadcast) members() (places []*place) {
 	for _, r := range b.racks {
-		places = append(places, r.places...)
+		places = append(places, r.members()...)
 	}
 	return places
 }
@@ -200,7 +238,7 @@ func (b *broadcast) end(cause string, machine wire.Addr) {
 			b.send(p.Addr, &wire.Plan{Release: b.release})
 		}
 	}
-	b.phase, b.racks, b.places, b.suspects = ended, nil, nil, nil
+	b.phase, b.racks, b.places, b.suspects, b.holders = ended, nil, nil, nil, nil
 }
 
 // worthPlanning reports whether enough members wait for enough pieces, and nobody else waits for the same files.
@@ -229,9 +267,6 @@ func (b *broadcast) review(now time.Time) {
 		switch {
 		case !p.Present(), !waiting && slices.ContainsFunc(b.files, lacks):
 			b.remove(now, p)
-		case p.Uplink.Slow:
-			b.end("a machine's uplink is slow", p.Addr)
-			return
 		case !b.closed:
 			b.closed = !waiting
 		}
@@ -241,101 +276,33 @@ func (b *broadcast) review(now time.Time) {
 	}
 }
 
-// chooseHolders gives each rack that has holders the one with the least load. If none has any, the first rack gets one from
-// elsewhere. The plan ends if nobody has all the files.
-func (b *broadcast) chooseHolders(load func(*availability.Member) int) {
-	var holders []*availability.Member
-	for _, h := range b.files[0].Tally().Sealed {
-		lacks := func(f *availability.File) bool { return !sealed(h.Member, f) }
-		if m := h.Member; b.places[m] == nil && !m.Uplink.Slow && !slices.ContainsFunc(b.files, lacks) {
-			holders = append(holders, m)
-		}
-	}
-	if len(holders) == 0 || len(b.racks) == 0 {
-		b.end("no sound machine has all the files", wire.Addr{})
-		return
-	}
-	slices.SortFunc(holders, func(x, y *availability.Member) int {
-		return cmp.Or(cmp.Compare(load(x), load(y)), x.Addr.Compare(y.Addr))
-	})
-	in := func(r *rack) int {
-		return slices.IndexFunc(holders, func(m *availability.Member) bool { return m.Rack == r.name })
-	}
-	allElsewhere := !slices.ContainsFunc(b.racks, func(r *rack) bool { return in(r) >= 0 })
-	for _, r := range b.racks {
-		var holder *availability.Member
-		if i := in(r); i >= 0 {
-			holder = holders[i]
-		} else if allElsewhere && r == b.racks[0] {
-			holder = holders[0]
-		}
-		b.changed, r.holder = b.changed || holder != r.holder, holder
-	}
-}
-
-// changeTop puts other machines, and if possible another rack, at the top of the trees. If that is no faster, the limit is the
-// holder or its rack's link. Otherwise the slow part now lags where it is, which ends the plan.
-func (b *broadcast) changeTop(witness *availability.Member) {
-	if b.topChanged {
-		return
-	}
-	if !slices.ContainsFunc(b.racks, (*rack).dependent) { // No link between racks needs the plan.
-		b.end("a machine's port was mostly idle", witness.Addr)
-		return
-	}
-	b.topChanged, b.changed = true, true
-	var dependent []int
-	for i, r := range b.racks {
-		if r.dependent() {
-			dependent = append(dependent, i)
-		} else {
-			slices.Reverse(r.places)
-		}
-	}
-	if len(dependent) > 1 {
-		first, last := dependent[0], dependent[len(dependent)-1]
-		b.racks[first], b.racks[last] = b.racks[last], b.racks[first]
-	} else if len(dependent) == 1 {
-		slices.Reverse(b.racks[dependent[0]].places)
-	}
-}
-
 func (b *broadcast) mayRearrange(now time.Time) bool {
 	return len(b.places) < pausingFrom || now.Sub(b.arranged) >= time.Duration(len(b.places))*rearrangePause
 }
 
 // rearrange works out the trees, and tells the members whose parents have changed. A rack that has a holder takes nothing
-// from outside. The first such rack also supplies all that have none.
+// from outside, and the source supplies all the others.
 func (b *broadcast) rearrange(now time.Time) {
-	b.changed, b.arranged = false, now
-	var dependent [][]*place
-	for _, r := range b.racks {
-		for _, p := range r.places {
-			p.children, p.probes = 0, b.topChanged
-		}
-		if r.holder == nil {
-			dependent = append(dependent, r.places)
-		}
+	if b.sourceEdges() > 1 {
+		b.end("the holders that are left cannot supply the machines that lag", wire.Addr{})
+		return
 	}
-	for _, r := range b.racks {
-		if r.holder == nil {
+	b.changed, b.arranged = false, now
+	var probes []*place
+	for _, h := range b.holders {
+		members := b.arrangeBelow(h)
+		if len(members) == 0 {
+			h.supply(nil)
 			continue
 		}
-		local, racks := r.holder.Rack == r.name, append([][]*place{r.places}, dependent...)
-		arrange(&place{Member: r.holder}, local, racks, func(p *place, stripe int, parent *place) {
-			p.parents[stripe] = parent
-			parent.children |= 1 << stripe
-			p.leading = (len(dependent) > 0 || !local) && parent.Rack == r.holder.Rack
-		})
-		below := slices.Concat(racks...)[1:]
-		if i := slices.IndexFunc(below, func(p *place) bool { return p.children != allStripes }); i >= 0 {
-			below[i].probes = true
+		h.supply(members[0])
+		if i := slices.IndexFunc(members[1:], func(p *place) bool { return p.children != allStripes }); i >= 0 && !b.probed {
+			probes = append(probes, members[1+i])
 		}
-		dependent = nil
 	}
 	for _, p := range b.members() {
-		next := assignment{parents: [...]wire.Addr{p.parents[0].Addr, p.parents[1].Addr}, leading: p.leading}
-		if p.probes {
+		next := assignment{parents: [...]wire.Addr{p.parents[0].Addr, p.parents[1].Addr}, edge: p.rack.edge == p}
+		if slices.Contains(probes, p) {
 			next.probes = allStripes &^ p.children
 		}
 		if next != p.told {
@@ -343,6 +310,42 @@ func (b *broadcast) rearrange(now time.Time) {
 			b.tell(p, false)
 		}
 	}
+}
+
+// arrangeBelow works out one holder's trees, and returns their members, with the top first.
+func (b *broadcast) arrangeBelow(h *holder) (members []*place) {
+	var own, tail []*place
+	var racks [][]*place
+	var edge *place
+	for _, r := range b.racks {
+		switch {
+		case r.holder == h:
+			own = r.places
+		case h != b.source || !r.dependent():
+			continue
+		case r.edge != nil:
+			tail = r.places
+		default:
+			racks = append(racks, r.places)
+		}
+		edge = cmp.Or(r.edge, edge)
+	}
+	members = slices.Concat(own, slices.Concat(racks...), tail)
+	if edge != nil {
+		members = append(members, edge)
+	}
+	for _, p := range members {
+		p.children = 0
+	}
+	assign := func(p *place, stripe int, parent *place) {
+		p.parents[stripe] = parent
+		parent.children |= 1 << stripe
+	}
+	if spare := arrange(&h.place, own, racks, tail, assign); edge != nil {
+		assign(edge, 0, spare[0])
+		assign(edge, 1, spare[1])
+	}
+	return members
 }
 
 func (p *place) planned() bool { return p.told.parents[0].IsValid() }
@@ -353,14 +356,14 @@ func (b *broadcast) tell(p *place, confirm bool) {
 		depth = max(depth, len(p.ancestors(stripe)))
 	}
 	b.send(p.Addr, &wire.Plan{
-		Release: b.release, Parents: slices.Clone(p.told.parents[:]), Leading: p.told.leading, Probes: p.told.probes,
-		Depth: uint8(min(depth+1, math.MaxUint8)), Confirm: confirm,
+		Release: b.release, Parents: slices.Clone(p.told.parents[:]), Edge: p.told.edge, Probes: p.told.probes,
+		Depth: uint8(min(depth, math.MaxUint8)), Confirm: confirm,
 	})
 }
 
-// ancestors returns the members between a holder and this one.
+// ancestors returns the machines above this one, of which the holder is the last.
 func (p *place) ancestors(stripe int) (places []*place) {
-	for p = p.parents[stripe]; p != nil && p.parents[stripe] != nil; p = p.parents[stripe] {
+	for p = p.parents[stripe]; p != nil; p = p.parents[stripe] {
 		places = append(places, p)
 	}
 	return places
@@ -371,8 +374,12 @@ func (b *broadcast) patience() time.Duration { return answerTime + 2*b.slowestAn
 // suspect asks some members to show that they are running, unless they have just been asked.
 func (b *broadcast) suspect(now time.Time, places []*place) {
 	for _, p := range places {
-		if p.planned() && now.Sub(p.suspected) > 2*b.patience() {
-			p.suspected, b.suspects = now, append(b.suspects, p)
+		if now.Sub(p.suspected) <= 2*b.patience() || (p.rack != nil && !p.planned()) {
+			continue
+		}
+		if p.suspected, b.suspects = now, append(b.suspects, p); p.rack == nil {
+			b.send(p.Addr, &wire.Plan{Release: b.release, Confirm: true})
+		} else {
 			b.tell(p, true)
 		}
 	}
@@ -391,5 +398,10 @@ func (b *broadcast) judgeSuspects(now time.Time) {
 		p := b.suspects[0]
 		b.suspects = b.suspects[1:]
 		b.remove(now, p)
+		for _, h := range b.holders {
+			if h.Member == p.Member {
+				h.silent, b.changed = p.suspected, true
+			}
+		}
 	}
 }

@@ -21,6 +21,9 @@ import (
 
 // Planner has the broadcasts of one site.
 type Planner struct {
+	// MayUse, if set, says whether a release's plan may start at a holder.
+	MayUse func(release uint64, holder *availability.Member) bool
+
 	send       func(wire.Addr, wire.Message)
 	ended      func(Ending)
 	broadcasts []*broadcast // in the order in which they were first asked for
@@ -72,12 +75,17 @@ func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire
 	switch b := p.byRelease[complaint.Release]; {
 	case b == nil || b.phase != running || b.places[m] == nil:
 		p.send(m.Addr, &wire.Plan{Release: complaint.Release})
-	case complaint.Trouble == wire.LeftPlan:
-		b.end("a machine's link to a parent lagged, or a stripe stopped for long, or the machine was paused", m.Addr)
-	case complaint.Trouble == wire.RackLags && !b.farAhead(b.places[m]):
-		b.end("a machine in the holder's rack lagged", m.Addr)
-	case complaint.Trouble == wire.SlowSource:
-		b.changeTop(m)
+	case complaint.Trouble == wire.Lagging && !complaint.Laggard.IsValid():
+		b.end("a machine's stripe stopped or lagged for long, or the machine was paused", m.Addr)
+	case complaint.Trouble == wire.Lagging:
+		own := b.places[m]
+		for _, laggard := range [...]*place{own, own.parents[0], own.parents[1]} {
+			if laggard != nil && laggard.Addr == complaint.Laggard && b.places[laggard.Member] == laggard {
+				b.moveToEdge(laggard, "several machines or links lagged")
+			}
+		}
+	case complaint.Trouble == wire.SlowSource && !b.probed:
+		b.port = max(b.port, float64(complaint.Rate))
 	case complaint.Trouble == wire.StripeStopped:
 		b.suspect(now, slices.Concat(b.places[m].ancestors(0), b.places[m].ancestors(1)))
 	}
@@ -94,9 +102,14 @@ func (p *Planner) Review(now time.Time) {
 	})
 	for _, b := range p.broadcasts {
 		if b.phase == running {
-			b.chooseHolders(p.load)
+			b.reviewPaces()
+			b.chooseHolders(p.policyFor(b))
 		}
 	}
+}
+
+func (p *Planner) policyFor(b *broadcast) holderPolicy {
+	return holderPolicy{load: p.load, mayUse: func(m *availability.Member) bool { return p.MayUse == nil || p.MayUse(b.release, m) }}
 }
 
 // load counts the broadcasts that a holder could supply.
@@ -118,7 +131,7 @@ func (p *Planner) Flush(now time.Time) {
 			b.phase, b.began = running, now
 		}
 		if b.phase == running && b.changed && b.mayRearrange(now) {
-			b.chooseHolders(p.load)
+			b.chooseHolders(p.policyFor(b))
 		}
 		if b.phase != running {
 			b.changed = false

@@ -86,29 +86,38 @@ func (l *leaves) Pop() any          { panic("leaves are never removed") }
 // exporterPlace is that of the machine that sends both stripes out of the holder's rack. The first stays at the top.
 const exporterPlace = 1
 
-// arrange gives a parent in each stripe to every machine of some racks, none of which is empty. Local is set if the holder is in
-// the first rack. Each stripe enters each rack once, and a rack sends out one copy at most.
+// arrange gives a parent in each stripe to the machines of a holder's own rack, of other racks, and of a tail. Each stripe enters
+// each rack once, and a rack sends out one copy at most. It returns the machine that has room for one more child in each stripe.
 //
 // Where the links are the limit, two connections would carry the stripes at different rates, and neither tree has room to
 // make that up. So both stripes share one connection out of the holder, and one out of its rack. From then on each stripe
 // moves as fast as it comes.
-func arrange[M any](holder M, local bool, racks [][]M, assign func(member M, stripe int, parent M)) {
-	if !local || len(racks) == 1 {
-		arrangeRacks(holder, racks, assign)
-		return
+//
+// The tail is a rack that supplies no other, so that the room is inside it. Only the tail and the holder's own rack may be empty.
+func arrange[M any](holder M, own []M, racks [][]M, tail []M, assign func(member M, stripe int, parent M)) (spare [wire.Stripes]M) {
+	spare = [...]M{holder, holder}
+	if len(own) > 0 && len(racks)+len(tail) == 0 {
+		tail = own
+	} else if len(own) > 0 {
+		exporter := own[min(exporterPlace, len(own)-1)]
+		if len(own) > 1 {
+			mates := slices.Delete(slices.Clone(own), exporterPlace, exporterPlace+1)
+			t := weave(len(mates), [...]outlet{{0, true}, {1, true}})
+			assignTrees(t, mates, spare, assign)
+			spare = [...]M{mates[t.outlets[0]], mates[t.outlets[1]]}
+		}
+		for stripe, parent := range spare {
+			assign(exporter, stripe, parent)
+		}
+		spare = [...]M{exporter, exporter}
 	}
-	mates := racks[0]
-	exporter, parents := mates[min(exporterPlace, len(mates)-1)], [...]M{holder, holder}
-	if len(mates) > 1 {
-		mates = slices.Delete(slices.Clone(mates), exporterPlace, exporterPlace+1)
-		t := weave(len(mates), [...]outlet{{0, true}, {1, true}})
-		assignTrees(t, mates, parents, assign)
-		parents = [...]M{mates[t.outlets[0]], mates[t.outlets[1]]}
+	if len(racks) > 0 {
+		spare = arrangeRacks(spare, racks, assign)
 	}
-	for stripe, parent := range parents {
-		assign(exporter, stripe, parent)
+	if len(tail) > 0 {
+		spare = arrangeRacks(spare, [][]M{tail}, assign)
 	}
-	arrangeRacks(exporter, racks[1:], assign)
+	return spare
 }
 
 // assignTrees gives the members of one rack their parents.
@@ -124,16 +133,16 @@ func assignTrees[M any](t *trees, members []M, inlets [wire.Stripes]M, assign fu
 	}
 }
 
-// arrangeRacks is arrange for a source that sends both stripes to the first machine of the first rack.
-func arrangeRacks[M any](source M, racks [][]M, assign func(member M, stripe int, parent M)) {
+// arrangeRacks is arrange for sources that send their stripes to the first machine of the first rack.
+func arrangeRacks[M any](sources [wire.Stripes]M, racks [][]M, assign func(member M, stripe int, parent M)) (spare [wire.Stripes]M) {
 	// exit is an outlet of a rack, and the rack that it supplies.
 	type exit struct{ stripe, to int }
 	const nowhere = -1
 	site := weave(len(racks), [...]outlet{{stripe: 0}, {stripe: 1}})
 	exits := make([][]exit, len(racks))
 	inlets := make([][wire.Stripes]M, len(racks))
+	inlets[0] = sources
 	for stripe := range wire.Stripes {
-		inlets[0][stripe] = source
 		for to, parents := range site.members[1:] {
 			exits[parents[stripe]] = append(exits[parents[stripe]], exit{stripe, to + 1})
 		}
@@ -147,12 +156,15 @@ func arrangeRacks[M any](source M, racks [][]M, assign func(member M, stripe int
 		}
 		inside[rack] = weave(len(members), outlets)
 		for i, e := range exits[rack] {
-			if e.to != nowhere {
-				inlets[e.to][e.stripe] = members[inside[rack].outlets[i]]
+			if from := members[inside[rack].outlets[i]]; e.to == nowhere {
+				spare[e.stripe] = from
+			} else {
+				inlets[e.to][e.stripe] = from
 			}
 		}
 	}
 	for rack, members := range racks {
 		assignTrees(inside[rack], members, inlets[rack], assign)
 	}
+	return spare
 }

@@ -21,7 +21,11 @@ func arranged(local bool, sizes []int) map[machine][wire.Stripes]machine {
 		}
 	}
 	parents := map[machine][wire.Stripes]machine{}
-	arrange(holder, local, racks, func(m machine, stripe int, parent machine) {
+	var own []machine
+	if local {
+		own, racks = racks[0], racks[1:]
+	}
+	arrange(holder, own, racks, nil, func(m machine, stripe int, parent machine) {
 		both := parents[m]
 		both[stripe] = parent
 		parents[m] = both

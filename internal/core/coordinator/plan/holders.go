@@ -1,0 +1,229 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A holder has every piece on offer from the start, so no backlog shows that it is slow, or busy with other work. Its pace does:
+// the rate at which the top of its trees gains pieces. A holder that falls short of what another has done is passed over.
+
+const (
+	// A holder may fall short of its rivals by a share of paceTolerance, and by slackPieces or slackTime on top.
+	paceTolerance = 0.08
+	slackPieces   = 3
+	slackTime     = 150 * time.Millisecond
+	// Where it has no rival, it must keep peakShare of its own best pace, and portShare of what a member's port has taken.
+	peakShare = 0.7
+	portShare = 0.5
+	// A sample shows a pace from leastSample on. It ends once it has both sampleTime and samplePieces.
+	leastSample  = 400 * time.Millisecond
+	sampleTime   = 2 * time.Second
+	samplePieces = 32
+	// trialShare is how many times a sample's bytes must be left, for another holder to be worth trying.
+	trialShare = 8
+)
+
+// holder is a machine that has all of a broadcast's files.
+type holder struct {
+	place
+	// top is the member that it supplies, or nil.
+	top *place
+	// pace is in bytes a second, and zero until measured.
+	pace   float64
+	sample sample
+	// slow is set once it has fallen short, rests while another has a trial, and silent is since when it has owed an answer.
+	slow, rests bool
+	silent      time.Time
+}
+
+// sample is of what a holder's top gains. It begins with the first report that shows any gain.
+type sample struct {
+	began time.Time
+	bytes int64
+	// held is what the top had of each file at the last review.
+	held map[*availability.File]int64
+}
+
+// Holders is what the planner needs to know of the holders' other work.
+type holderPolicy struct {
+	load   func(*availability.Member) int
+	mayUse func(*availability.Member) bool
+}
+
+func (h *holder) fit() bool { return !h.slow && h.silent.IsZero() }
+
+// supply makes a member the holder's top.
+func (h *holder) supply(top *place) {
+	if h.top != top {
+		h.top, h.sample = top, sample{}
+	}
+}
+
+// listHolders brings the holders up to date, and puts the best first.
+func (b *broadcast) listHolders(policy holderPolicy) {
+	var holders []*holder
+	for _, sealedCopy := range b.files[0].Tally().Sealed {
+		m := sealedCopy.Member
+		lacks := func(f *availability.File) bool { return !sealed(m, f) }
+		if b.places[m] != nil || slices.ContainsFunc(b.files, lacks) || !policy.mayUse(m) {
+			continue
+		}
+		h := &holder{place: place{Member: m}}
+		if i := slices.IndexFunc(b.holders, func(h *holder) bool { return h.Member == m }); i >= 0 {
+			h = b.holders[i]
+		}
+		if m.Reported.After(h.silent) {
+			h.silent = time.Time{}
+		}
+		holders = append(holders, h)
+	}
+	slices.SortFunc(holders, func(x, y *holder) int {
+		return cmp.Or(
+			falseFirst(!x.silent.IsZero(), !y.silent.IsZero()), falseFirst(x.slow, y.slow), cmp.Compare(policy.load(x.Member), policy.load(y.Member)),
+			falseFirst(x.rests, y.rests), falseFirst(x.top == nil, y.top == nil), falseFirst(x.Uplink.Slow, y.Uplink.Slow), x.Addr.Compare(y.Addr),
+		)
+	})
+	b.holders = holders
+}
+
+func falseFirst(x, y bool) int {
+	switch {
+	case x == y:
+		return 0
+	case y:
+		return -1
+	default:
+		return 1
+	}
+}
+
+// chooseHolders gives each rack the best of its own holders that are fit, and chooses the source for the racks that have none.
+func (b *broadcast) chooseHolders(policy holderPolicy) {
+	if b.listHolders(policy); len(b.holders) == 0 || len(b.racks) == 0 {
+		b.end("no machine that is free to send them has all the files", wire.Addr{})
+		return
+	}
+	if b.holders[0].slow {
+		b.pardon()
+		b.listHolders(policy)
+	}
+	for _, r := range slices.Clone(b.racks) {
+		var own *holder
+		if i := slices.IndexFunc(b.holders, func(h *holder) bool { return h.Rack == r.name }); i >= 0 && (i == 0 || b.holders[i].fit()) {
+			own = b.holders[i]
+		}
+		if own == nil && r.holder != nil { // At the end of the list it moves the fewest other racks.
+			b.racks = append(slices.DeleteFunc(b.racks, func(other *rack) bool { return other == r }), r)
+		}
+		b.changed, r.holder = b.changed || own != r.holder, own
+	}
+	// A holder without a rack to supply is a hop nearer to the others, and its pace shows what the rest should do.
+	suits := func(h *holder) bool {
+		best := b.holders[0]
+		return h == best || (h.fit() && h.rests == best.rests && policy.load(h.Member) == policy.load(best.Member))
+	}
+	if slices.Contains(b.holders, b.source) && suits(b.source) && slices.ContainsFunc(b.racks, (*rack).dependent) && b.source.top != nil {
+		return
+	}
+	source := b.holders[max(0, slices.IndexFunc(b.holders, func(h *holder) bool { return suits(h) && b.rackOf(h) == nil }))]
+	b.changed, b.source = b.changed || source != b.source, source
+}
+
+// rackOf returns the rack that a holder supplies from inside, or nil.
+func (b *broadcast) rackOf(h *holder) *rack {
+	if i := slices.IndexFunc(b.racks, func(r *rack) bool { return r.holder == h }); i >= 0 {
+		return b.racks[i]
+	}
+	return nil
+}
+
+// pardon is called when every holder has fallen short. The fastest are used again, with other machines at the top. If the last
+// top was at fault, it now lags where it is.
+func (b *broadcast) pardon() {
+	best := 0.0
+	for _, h := range b.holders {
+		if h.silent.IsZero() {
+			best = max(best, h.pace)
+		}
+	}
+	for _, h := range b.holders {
+		h.slow = h.pace < (1-paceTolerance)*best
+		if h.top != nil {
+			b.replaceTop(h.top)
+		}
+	}
+	b.peak, b.port, b.probed = 0, 0, true
+}
+
+// replaceTop has a member change places with the last of its rack, or its rack with the last rack.
+func (b *broadcast) replaceTop(top *place) {
+	r := top.rack
+	if i, last := slices.Index(r.places, top), len(r.places)-1; i >= 0 && i < last {
+		r.places[i], r.places[last] = r.places[last], top
+	} else if i, last := slices.Index(b.racks, r), len(b.racks)-1; i >= 0 {
+		b.racks[i], b.racks[last] = b.racks[last], r
+	}
+	b.changed = true
+}
+
+// reviewPaces measures the holders that are in use, and finds those that fall short.
+func (b *broadcast) reviewPaces() {
+	for _, h := range b.holders {
+		if h.top == nil {
+			continue
+		}
+		left := h.sample.count(h.top, b.files)
+		took, piece := h.top.Reported.Sub(h.sample.began), float64(b.files[0].Layout.PieceLength)
+		if h.sample.began.IsZero() || left == 0 || took < leastSample {
+			continue
+		}
+		gained, expected := float64(h.sample.bytes), b.expectedOf(h)
+		h.pace = max(gained-piece, 1) / took.Seconds() // The sample may have begun in the middle of a piece.
+		b.peak = max(b.peak, h.pace)
+		h.slow = expected*took.Seconds()-gained > max(slackPieces*piece, expected*slackTime.Seconds())
+		rivalled := slices.ContainsFunc(b.holders, func(other *holder) bool { return other != h && (other.pace > 0 || other.top != nil) })
+		h.rests = h.rests || (!rivalled && gained >= samplePieces/2*piece && float64(left) > trialShare*gained)
+		if took >= sampleTime && gained >= samplePieces*piece {
+			h.sample.began, h.sample.bytes = h.top.Reported, 0
+		}
+	}
+}
+
+// count adds what a member has gained since the last call, and returns how many bytes it lacks.
+func (s *sample) count(top *place, files []*availability.File) (left int64) {
+	held, gained := make(map[*availability.File]int64, len(files)), int64(0)
+	for _, f := range files {
+		if h := top.Holding(f.Key); h != nil {
+			held[f] = f.Bytes(h.Held())
+		}
+		gained, left = gained+max(held[f]-s.held[f], 0), left+f.Key.Size-held[f]
+	}
+	if s.began.IsZero() && s.held != nil && gained > 0 {
+		s.began = top.Reported
+	} else if !s.began.IsZero() {
+		s.bytes += gained
+	}
+	s.held = held
+	return left
+}
+
+// expectedOf returns the pace that a holder must keep. Rivals that are in use say most about that, since a pause slows them too.
+func (b *broadcast) expectedOf(h *holder) float64 {
+	var now, earlier float64
+	for _, rival := range b.holders {
+		if rival != h && rival.top != nil {
+			now = max(now, rival.pace)
+		} else if rival != h && rival.silent.IsZero() {
+			earlier = max(earlier, rival.pace)
+		}
+	}
+	if now > 0 {
+		return (1 - paceTolerance) * now
+	}
+	return max((1-paceTolerance)*earlier, peakShare*b.peak, portShare*b.port)
+}
