@@ -14,6 +14,9 @@ func StripeOf(piece int) int { return piece % Stripes }
 // Plannable reports whether a file has enough pieces to follow a Plan. Smaller files always spread through the mesh.
 func Plannable(key source.Key) bool { return key.Size >= 4*manifest.MinPieceLength }
 
+// LagShare is the share of its stripe's rate that a link must bring. Leaving the trees would cost more than the rest.
+const LagShare = 0.88
+
 // Plan gives a member its place in the trees that broadcast a release. It replaces any earlier one.
 type Plan struct {
 	// Release is as in Want.
@@ -43,7 +46,7 @@ type PlanFailing struct {
 	Trouble Trouble `cbor:"2,keyasint,omitzero"`
 	// Laggard is the machine at fault, for Lagging: a parent, or the member itself. If there is none, the member has left the plan.
 	Laggard Addr `cbor:"3,keyasint,omitzero"`
-	// Rate is how many bytes a second a piece has just come at, for SlowSource.
+	// Rate is in bytes a second: what the lagging link has brought of a stripe, or for SlowSource how fast a piece has just come.
 	Rate int64 `cbor:"4,keyasint,omitzero"`
 }
 

@@ -91,6 +91,7 @@ func (s *Swarm) Follow(m *wire.Plan) {
 		release.route = &route{}
 	}
 	r := release.route
+	r.watch.complaints = 0
 	r.edge, r.relays = m.Edge, allStripes&^stripeSet(m.Probes)
 	s.chooseEarly(r)
 	for stripe, parent := range m.Parents {
@@ -391,7 +392,8 @@ func (s *Swarm) reviewRoute(release *release) {
 	}
 	s.chooseEarly(r)
 	lost := s.neighbourAt(r.parents[0], s.Site) == nil || s.neighbourAt(r.parents[1], s.Site) == nil
-	symptom, laggard := r.watch.review(s.now, lacked, lost), s.findLaggard(r)
+	symptom := r.watch.review(s.now, lacked, lost)
+	laggard, rate := s.findLaggard(r)
 	complain := func(m wire.PlanFailing) {
 		m.Release = release.number
 		s.Tell(&m)
@@ -401,7 +403,7 @@ func (s *Swarm) reviewRoute(release *release) {
 		complain(wire.PlanFailing{Trouble: wire.LeftPlan})
 		s.leavePlan(release)
 	case laggard.IsValid():
-		complain(wire.PlanFailing{Trouble: wire.Lagging, Laggard: laggard})
+		complain(wire.PlanFailing{Trouble: wire.Lagging, Laggard: laggard, Rate: int64(rate)})
 	case symptom == stopped:
 		complain(wire.PlanFailing{Trouble: wire.StripeStopped})
 	}
@@ -411,7 +413,7 @@ func (s *Swarm) reviewRoute(release *release) {
 }
 
 // findLaggard returns the machine that keeps a stripe behind, if one does. A slow port of the node's own holds up both stripes.
-func (s *Swarm) findLaggard(r *route) (laggard wire.Addr) {
+func (s *Swarm) findLaggard(r *route) (laggard wire.Addr, rate float64) {
 	var links [wire.Stripes]linkState
 	for _, a := range r.fresh {
 		links[wire.StripeOf(a.piece)].backlog++
@@ -432,17 +434,17 @@ func (s *Swarm) findLaggard(r *route) (laggard wire.Addr) {
 		}
 	}
 	if r.edge {
-		return laggard
+		return laggard, 0
 	}
-	switch lagging := r.watch.lagging(s.now, links); {
+	switch lagging, rate := r.watch.lagging(s.now, links); {
 	case lagging == 0:
-		return laggard
+		return laggard, 0
 	case lagging == allStripes && !shared:
-		return s.Self
+		return s.Self, rate
 	case lagging.has(0):
-		return r.parents[0]
+		return r.parents[0], rate
 	default:
-		return r.parents[1]
+		return r.parents[1], rate
 	}
 }
 

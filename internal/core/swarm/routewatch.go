@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -15,9 +16,8 @@ const (
 	gapSamples = 16
 	// hopTime is how long a stripe's first piece may take over each hop, while nothing shows how fast pieces come.
 	hopTime = 500 * time.Millisecond
-	// A link lags once it has brought under lagShare of its stripe's rate for lagTime, or lagGaps gaps, and has fallen lagPieces further
+	// A link lags once it has brought under wire.LagShare of its stripe's rate for lagTime, or lagGaps gaps, and has fallen lagPieces further
 	// behind. lagTime outlasts a retransmission timeout, since one delay says nothing about the link.
-	lagShare  = 0.88
 	lagTime   = 400 * time.Millisecond
 	lagGaps   = 3
 	lagPieces = 2
@@ -45,7 +45,7 @@ type routeWatch struct {
 	stripes [wire.Stripes]stripeWatch
 	// since is when a stripe was found to have stopped, or zero. Reported is when review last said so.
 	since, reported time.Time
-	// complaints counts the times that a link was found to lag, since the node last got a new parent.
+	// complaints counts the times that a link was found to lag, since the coordinator last sent a Plan.
 	complaints int
 }
 
@@ -77,10 +77,11 @@ type lag struct {
 	// The current sample began at sampled, in this state.
 	sampled time.Time
 	state   linkState
-	// deficit is in bytes. It began to grow at a backlog of from, and has grown for lasted.
+	// deficit is in bytes. It began to grow at a backlog of from, and has grown for lasted, in which so many bytes came.
 	deficit float64
 	from    int
 	lasted  time.Duration
+	came    int64
 }
 
 // meanGap is the mean of about the last gapSamples times between two events.
@@ -94,30 +95,42 @@ func (m *meanGap) add(gap time.Duration) {
 	m.mean += (gap - m.mean) / time.Duration(m.samples)
 }
 
-// tally counts events since the first.
+// tally counts a stripe's announcements since the first.
 type tally struct {
 	first, last time.Time
 	count       int
 	bytes       int64
+	latest      [5]time.Duration // gaps, in no order
 }
 
-// gap returns the mean time between the events. A stop, and the burst that follows it, cancel out.
-func (t tally) gap() time.Duration { return t.last.Sub(t.first) / time.Duration(max(t.count-1, 1)) }
+// gap returns the usual time between the announcements. In the mean a stop, and the burst that follows it, cancel out. But the mean
+// is slow to forget a laggard further up, so the median of the latest counts too, unless pieces come so fast that it shows only batches.
+func (t tally) gap() time.Duration {
+	const leastMedian = 50 * time.Millisecond
+	mean := t.last.Sub(t.first) / time.Duration(max(t.count-1, 1))
+	if t.count <= len(t.latest) {
+		return mean
+	}
+	slices.Sort(t.latest[:])
+	return min(mean, max(t.latest[len(t.latest)/2], leastMedian))
+}
 
-// piece returns the mean size of an event.
+// piece returns the mean size of the pieces.
 func (t tally) piece() float64 { return float64(t.bytes) / float64(max(t.count, 1)) }
 
 // announced is called when a parent announces a piece.
 func (w *routeWatch) announced(now time.Time, piece int, bytes int64) {
 	t := &w.stripes[wire.StripeOf(piece)].supply
-	*t = tally{first: cmp.Or(t.first, now), last: now, count: t.count + 1, bytes: t.bytes + bytes}
+	t.first = cmp.Or(t.first, now)
+	t.latest[t.count%len(t.latest)] = now.Sub(cmp.Or(t.last, now))
+	t.last, t.count, t.bytes = now, t.count+1, t.bytes+bytes
 }
 
 // restart is called when a stripe gets a new parent.
 func (w *routeWatch) restart(now time.Time, stripe, depth int) {
 	s := &w.stripes[stripe]
 	*s = stripeWatch{moved: now, depth: depth, arrivals: s.arrivals, supply: s.supply, open: s.open}
-	w.since, w.complaints = time.Time{}, 0
+	w.since = time.Time{}
 }
 
 // count takes a change in the number of open requests for the stripe of a piece.
@@ -195,21 +208,23 @@ func (w *routeWatch) stalled(now time.Time, s *stripeWatch) bool {
 }
 
 // lagging is called at each tick. If a stripe's link lags, it returns that stripe, and the other too if that is falling behind.
-func (w *routeWatch) lagging(now time.Time, links [wire.Stripes]linkState) (behind stripeSet) {
+func (w *routeWatch) lagging(now time.Time, links [wire.Stripes]linkState) (behind stripeSet, rate float64) {
 	lags := false
 	for stripe := range w.stripes {
 		s := &w.stripes[stripe]
-		lags = s.lags(now, links[stripe]) || lags
+		if s.lags(now, links[stripe]) {
+			lags, rate = true, float64(s.lag.came)/s.lag.lasted.Seconds()
+		}
 		if s.lag.deficit > s.supply.piece()/2 {
 			behind |= 1 << stripe
 		}
 	}
 	if !lags {
-		return 0
+		return 0, 0
 	}
 	w.complaints++
 	w.stripes[0].lag, w.stripes[1].lag = lag{}, lag{}
-	return behind
+	return behind, rate
 }
 
 // lags compares what a link brings with the mean rate of its stripe. A parent that is catching up announces faster than any link can follow.
@@ -223,7 +238,7 @@ func (s *stripeWatch) lags(now time.Time, link linkState) bool {
 	if took < gap {
 		return false
 	}
-	short := lagShare*s.supply.piece()*took.Seconds()/gap.Seconds() - float64(link.progress-before.progress)
+	short := wire.LagShare*s.supply.piece()*took.Seconds()/gap.Seconds() - float64(link.progress-before.progress)
 	if l.deficit+short <= 0 {
 		*l = lag{sampled: now, state: link, from: link.backlog}
 		return false
@@ -231,7 +246,7 @@ func (s *stripeWatch) lags(now time.Time, link linkState) bool {
 	if l.sampled, l.state, l.deficit = now, link, l.deficit+short; short <= 0 {
 		return false
 	}
-	l.lasted += took
+	l.lasted, l.came = l.lasted+took, l.came+link.progress-before.progress
 	return l.lasted >= max(lagTime, lagGaps*gap) && link.backlog >= l.from+lagPieces && l.deficit > s.supply.piece()/2
 }
 

@@ -20,6 +20,8 @@ const (
 	maxRacks   = 16
 	// A newcomer is taken in until the others have one part in lateShare of the pieces.
 	lateShare = 16
+	// A link that brings under graveShare of its stripe is acted on at once. One that brings more must be complained of twice.
+	graveShare = 0.65
 	// answerTime is how long a suspect has to show that it is running, beyond twice the longest that any has taken.
 	answerTime = 120 * time.Millisecond
 	// maxMates bounds how many of a stopped member's mates become suspects.
@@ -90,6 +92,8 @@ type place struct {
 	told    assignment
 	// children has a bit for each stripe in which the member has any.
 	children uint8
+	// accused is the machine that it has last called a little slow.
+	accused wire.Addr
 	// suspected is when the machine was last asked to show that it is running.
 	suspected time.Time
 }
@@ -163,6 +167,27 @@ func (b *broadcast) admit(m *availability.Member) *place {
 	p := &place{Member: m, rack: b.racks[i]}
 	p.rack.places, b.places[m], b.changed = append(p.rack.places, p), p, true
 	return p
+}
+
+// judgeLag takes a member's word that a link lags. The member knows only how fast its parent announces, which may be a burst.
+func (b *broadcast) judgeLag(p *place, complaint *wire.PlanFailing) {
+	if !p.planned() {
+		return
+	}
+	i := slices.IndexFunc(b.holders, func(h *holder) bool { return slices.Contains(p.ancestors(0), &h.place) })
+	if i < 0 || float64(complaint.Rate) >= wire.LagShare*b.holders[i].meanPace()/wire.Stripes {
+		b.tell(p, false)
+		return
+	}
+	if float64(complaint.Rate) >= graveShare*b.holders[i].meanPace()/wire.Stripes && p.accused != complaint.Laggard {
+		p.accused = complaint.Laggard
+		return
+	}
+	for _, laggard := range [...]*place{p, p.parents[0], p.parents[1]} {
+		if laggard.Addr == complaint.Laggard && b.places[laggard.Member] == laggard {
+			b.moveToEdge(laggard, "several machines or links lagged")
+		}
+	}
 }
 
 // moveToEdge has a member take the copy that the trees have to spare, and supply nobody. Its rack goes to the bottom of the trees,
@@ -292,10 +317,10 @@ func (b *broadcast) rearrange(now time.Time) {
 	for _, h := range b.holders {
 		members := b.arrangeBelow(h)
 		if len(members) == 0 {
-			h.supply(nil)
+			h.supply(now, nil)
 			continue
 		}
-		h.supply(members[0])
+		h.supply(now, members[0])
 		if i := slices.IndexFunc(members[1:], func(p *place) bool { return p.children != allStripes }); i >= 0 && !b.probed {
 			probes = append(probes, members[1+i])
 		}

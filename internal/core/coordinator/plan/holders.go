@@ -25,7 +25,7 @@ const (
 	sampleTime   = 2 * time.Second
 	samplePieces = 32
 	// trialShare is how many times a sample's bytes must be left, for another holder to be worth trying.
-	trialShare = 8
+	trialShare = 4
 )
 
 // holder is a machine that has all of a broadcast's files.
@@ -45,6 +45,9 @@ type holder struct {
 type sample struct {
 	began time.Time
 	bytes int64
+	// opened is when the member became the top, and all is what it has gained since.
+	opened time.Time
+	all    int64
 	// held is what the top had of each file at the last review.
 	held map[*availability.File]int64
 }
@@ -58,10 +61,18 @@ type holderPolicy struct {
 func (h *holder) fit() bool { return !h.slow && h.silent.IsZero() }
 
 // supply makes a member the holder's top.
-func (h *holder) supply(top *place) {
+func (h *holder) supply(now time.Time, top *place) {
 	if h.top != top {
-		h.top, h.sample = top, sample{}
+		h.top, h.sample = top, sample{opened: now}
 	}
+}
+
+// meanPace returns the holder's pace, or while that is unknown a low estimate of it.
+func (h *holder) meanPace() float64 {
+	if h.pace > 0 || h.top == nil {
+		return h.pace
+	}
+	return float64(h.sample.all) / max(h.top.Reported.Sub(h.sample.opened), slackTime).Seconds()
 }
 
 // listHolders brings the holders up to date, and puts the best first.
@@ -187,7 +198,7 @@ func (b *broadcast) reviewPaces() {
 		b.peak = max(b.peak, h.pace)
 		h.slow = expected*took.Seconds()-gained > max(slackPieces*piece, expected*slackTime.Seconds())
 		rivalled := slices.ContainsFunc(b.holders, func(other *holder) bool { return other != h && (other.pace > 0 || other.top != nil) })
-		h.rests = h.rests || (!rivalled && gained >= samplePieces/2*piece && float64(left) > trialShare*gained)
+		h.rests = h.rests || (!rivalled && gained >= samplePieces/4*piece && float64(left) > trialShare*gained)
 		if took >= sampleTime && gained >= samplePieces*piece {
 			h.sample.began, h.sample.bytes = h.top.Reported, 0
 		}
@@ -207,6 +218,9 @@ func (s *sample) count(top *place, files []*availability.File) (left int64) {
 		s.began = top.Reported
 	} else if !s.began.IsZero() {
 		s.bytes += gained
+	}
+	if s.held != nil {
+		s.all += gained
 	}
 	s.held = held
 	return left

@@ -78,12 +78,7 @@ func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire
 	case complaint.Trouble == wire.Lagging && !complaint.Laggard.IsValid():
 		b.end("a machine's stripe stopped or lagged for long, or the machine was paused", m.Addr)
 	case complaint.Trouble == wire.Lagging:
-		own := b.places[m]
-		for _, laggard := range [...]*place{own, own.parents[0], own.parents[1]} {
-			if laggard != nil && laggard.Addr == complaint.Laggard && b.places[laggard.Member] == laggard {
-				b.moveToEdge(laggard, "several machines or links lagged")
-			}
-		}
+		b.judgeLag(b.places[m], complaint)
 	case complaint.Trouble == wire.SlowSource && !b.probed:
 		b.port = max(b.port, float64(complaint.Rate))
 	case complaint.Trouble == wire.StripeStopped:
