@@ -17,6 +17,9 @@ func Plannable(key source.Key) bool { return key.Size >= 4*manifest.MinPieceLeng
 // LagShare is the share of its stripe's rate that a link must bring. Leaving the trees would cost more than the rest.
 const LagShare = 0.88
 
+// MaxFeeders bounds Plan.Feeders.
+const MaxFeeders = 16
+
 // Plan gives a member its place in the trees that broadcast a release. It replaces any earlier one.
 type Plan struct {
 	// Release is as in Want.
@@ -30,6 +33,8 @@ type Plan struct {
 	Probes uint8 `cbor:"6,keyasint,omitzero"`
 	// Edge is set if nobody depends on the member, so that it need not complain of its links.
 	Edge bool `cbor:"7,keyasint,omitzero"`
+	// Feeders, if there are any, supply a member at the edge in equal shares, whatever the stripe. They include the Parents.
+	Feeders []Addr `cbor:"8,keyasint,omitempty"`
 	// Confirm asks for a report at once, to show that the member is running.
 	Confirm bool `cbor:"4,keyasint,omitzero"`
 }
@@ -37,7 +42,8 @@ type Plan struct {
 func (Plan) limit() int { return SmallMessage }
 
 func (m *Plan) valid() bool {
-	return (len(m.Parents) == 0 || len(m.Parents) == Stripes) && all(m.Parents, validAddr) && m.Probes < 1<<Stripes
+	return (len(m.Parents) == 0 || len(m.Parents) == Stripes) && all(m.Parents, validAddr) && m.Probes < 1<<Stripes &&
+		len(m.Feeders) <= MaxFeeders && all(m.Feeders, validAddr)
 }
 
 // PlanFailing tells the coordinator that a member's parents do not supply it as fast as its link could take.

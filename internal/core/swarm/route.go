@@ -34,6 +34,8 @@ func (set stripeSet) pattern() uint64 { return uint64(set) * 0x5555555555555555 
 // route is the node's place in the plan for one release.
 type route struct {
 	parents [wire.Stripes]wire.Addr
+	// feeders, if there are any, stand in for the parents; see feeders.go.
+	feeders []feeder
 	// edge is as in wire.Plan. Relays are the stripes that the node does not probe, and early those that it takes while
 	// their pieces are still arriving at the parent.
 	edge          bool
@@ -58,6 +60,9 @@ type announcement struct {
 
 // from returns the stripes that a neighbour supplies.
 func (r *route) from(n *neighbour) (set stripeSet) {
+	if r.feeds(n) {
+		return allStripes
+	}
 	for stripe, parent := range r.parents {
 		if n.is(parent) && !n.remote {
 			set |= 1 << stripe
@@ -102,19 +107,26 @@ func (s *Swarm) Follow(m *wire.Plan) {
 		r.parents[stripe] = parent
 		r.fresh = slices.DeleteFunc(r.fresh, func(a announcement) bool { return wire.StripeOf(a.piece) == stripe })
 		r.watch.restart(s.now, stripe, int(m.Depth))
-		for _, f := range s.order {
-			if f.release == release && f.wants() {
-				s.connect(f, parent, true)
-			}
+		s.connectRelease(release, parent)
+	}
+	s.setFeeders(release, m.Feeders)
+}
+
+// connectRelease starts to trade the wanted files of a release with a peer.
+func (s *Swarm) connectRelease(release *release, peer wire.Addr) {
+	for _, f := range s.order {
+		if f.release == release && f.wants() {
+			s.connect(f, peer, true)
 		}
 	}
 }
 
-// cancelStripe withdraws the requests to a stripe's parent. The piece that is on its way may come, unless the stripe has stopped.
+// cancelStripe withdraws the requests to a stripe's parent. The piece that is on its way may come, unless it is slow: it is
+// being relayed, and would hold up all that follows it on the links below.
 func (s *Swarm) cancelStripe(r *route, stripe int) {
 	for _, n := range s.neighbours {
 		for i, q := range n.requests {
-			coming := i == 0 && !q.ahead && r.watch.since.IsZero()
+			coming := i == 0 && !q.ahead && r.watch.prompt(s.now, stripe)
 			if q.route == r && wire.StripeOf(q.piece) == stripe && !q.cancelled && !coming {
 				s.withdraw(n, q)
 			}
@@ -142,7 +154,7 @@ func (s *Swarm) invalidatePicks() {
 // noteFresh is called when a neighbour announces a piece that the node lacks.
 func (v *view) noteFresh(now time.Time, piece int) {
 	r := v.file.route()
-	if r == nil || !r.from(v.neighbour).has(piece) || v.has.Test(uint(piece)) {
+	if r == nil || len(r.feeders) > 0 || !r.from(v.neighbour).has(piece) || v.has.Test(uint(piece)) {
 		return
 	}
 	r.fresh, r.heard = append(r.fresh, announcement{v.file, piece, now}), now
@@ -167,6 +179,10 @@ func (s *Swarm) followRoutes() {
 			continue
 		}
 		r := release.route
+		if len(r.feeders) > 0 {
+			s.askFeeders(r)
+			continue
+		}
 		var full stripeSet
 		var latest [wire.Stripes]announcement
 		r.fresh = slices.DeleteFunc(r.fresh, func(a announcement) bool {
@@ -221,7 +237,9 @@ func (n *neighbour) tellFollowed(follows wire.Follows) {
 func (s *Swarm) chooseEarly(r *route) {
 	const quick = 10 * time.Millisecond
 	gap := r.watch.gap()
-	r.early = r.relays
+	if r.early = r.relays; r.edge {
+		r.early = 0
+	}
 	for _, n := range s.neighbours {
 		if r.from(n) != 0 && (n.saved > 0 || (gap > 0 && (gap < quick || n.rate > coreRate))) {
 			r.early = 0
@@ -309,16 +327,25 @@ func (s *Swarm) nextFile(r *route, after *file) (next *file) {
 	return next
 }
 
+// open counts the requests that a parent can answer now.
+func (n *neighbour) open() (count int) {
+	for _, q := range n.requests {
+		if !q.ahead {
+			count++
+		}
+	}
+	return count
+}
+
+// needsWork reports whether a parent has fewer than so many such requests, or too few to keep its link busy.
+func (n *neighbour) needsWork(least int) bool {
+	return len(n.requests) < maxPlanned && (n.open() < least || float64(n.owed()) < n.window())
+}
+
 // askOlder requests one more piece that a parent has not announced, if the link needs more work. It reports whether it did.
 func (s *Swarm) askOlder(r *route, n *neighbour, stripes stripeSet) bool {
 	const leastRequests = 2
-	open := 0
-	for _, q := range n.requests {
-		if !q.ahead {
-			open++
-		}
-	}
-	if len(n.requests) >= maxPlanned || (open >= leastRequests && float64(n.owed()) >= n.window()) {
+	if !n.needsWork(leastRequests) {
 		return false
 	}
 	if len(n.requests) > 0 && s.now.Sub(r.heard) < r.watch.patience() { // It would hold up the next announced piece, for which the children wait.
@@ -329,7 +356,7 @@ func (s *Swarm) askOlder(r *route, n *neighbour, stripes stripeSet) bool {
 	if v == nil {
 		v, piece = s.picker.pickOlder(r, n, stripes&r.lastOlder)
 	}
-	if v == nil || (open > 0 && !v.sealed && r.watch.gap() == 0) {
+	if v == nil || (n.open() > 0 && !v.sealed && r.watch.gap() == 0) {
 		return false
 	}
 	v.tell()
@@ -409,42 +436,6 @@ func (s *Swarm) reviewRoute(release *release) {
 	}
 	if rate := r.watch.spareRate(s.now, lacked&^r.relays); rate > 0 {
 		complain(wire.PlanFailing{Trouble: wire.SlowSource, Rate: int64(rate)})
-	}
-}
-
-// findLaggard returns the machine that keeps a stripe behind, if one does. A slow port of the node's own holds up both stripes.
-func (s *Swarm) findLaggard(r *route) (laggard wire.Addr, rate float64) {
-	var links [wire.Stripes]linkState
-	for _, a := range r.fresh {
-		links[wire.StripeOf(a.piece)].backlog++
-	}
-	shared := r.parents[0] == r.parents[1]
-	for _, n := range s.neighbours {
-		for stripe := range links {
-			if r.from(n).has(stripe) && shared {
-				links[stripe].progress += n.progress / wire.Stripes
-			} else if r.from(n).has(stripe) {
-				links[stripe].progress += n.progress
-			}
-		}
-		for _, q := range n.requests {
-			if q.route == r && !q.cancelled && !q.announced.IsZero() && r.from(n).has(q.piece) {
-				links[wire.StripeOf(q.piece)].backlog++
-			}
-		}
-	}
-	if r.edge {
-		return laggard, 0
-	}
-	switch lagging, rate := r.watch.lagging(s.now, links); {
-	case lagging == 0:
-		return laggard, 0
-	case lagging == allStripes && !shared:
-		return s.Self, rate
-	case lagging.has(0):
-		return r.parents[0], rate
-	default:
-		return r.parents[1], rate
 	}
 }
 

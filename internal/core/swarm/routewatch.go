@@ -16,13 +16,6 @@ const (
 	gapSamples = 16
 	// hopTime is how long a stripe's first piece may take over each hop, while nothing shows how fast pieces come.
 	hopTime = 500 * time.Millisecond
-	// A link lags once it has brought under wire.LagShare of its stripe's rate for lagTime, or lagGaps gaps, and has fallen lagPieces further
-	// behind. lagTime outlasts a retransmission timeout, since one delay says nothing about the link.
-	lagTime   = 400 * time.Millisecond
-	lagGaps   = 3
-	lagPieces = 2
-	// maxComplaints is how often the node says that a link lags, before it gives up waiting for other parents.
-	maxComplaints = 2
 	// idleFactor is how many times as long as a piece took the next must be awaited, for the port to have time to spare.
 	idleFactor = 3
 	// mendTime is how long the coordinator has, beyond the node's patience, to replace a member that has stopped.
@@ -58,30 +51,12 @@ type stripeWatch struct {
 	// arrivals is the time between the stripe's pieces, and supply what its parents have announced.
 	arrivals meanGap
 	supply   tally
-	lag      lag
+	lag      lagWatch
 	// open counts the requests to parents, and asked is when the first of them was made.
 	open  int
 	asked time.Time
 	// took is how long the last piece was awaited, if it was the only one, until spareRate has reported that.
 	took time.Duration
-}
-
-// linkState is what a stripe's parent has sent in all, and how many pieces it has announced that have yet to come.
-type linkState struct {
-	progress int64
-	backlog  int
-}
-
-// lag is how far a link has fallen behind its stripe.
-type lag struct {
-	// The current sample began at sampled, in this state.
-	sampled time.Time
-	state   linkState
-	// deficit is in bytes. It began to grow at a backlog of from, and has grown for lasted, in which so many bytes came.
-	deficit float64
-	from    int
-	lasted  time.Duration
-	came    int64
 }
 
 // meanGap is the mean of about the last gapSamples times between two events.
@@ -205,49 +180,6 @@ func (w *routeWatch) stalled(now time.Time, s *stripeWatch) bool {
 		allowed += time.Duration(s.depth) * w.gap()
 	}
 	return now.Sub(s.moved) > allowed
-}
-
-// lagging is called at each tick. If a stripe's link lags, it returns that stripe, and the other too if that is falling behind.
-func (w *routeWatch) lagging(now time.Time, links [wire.Stripes]linkState) (behind stripeSet, rate float64) {
-	lags := false
-	for stripe := range w.stripes {
-		s := &w.stripes[stripe]
-		if s.lags(now, links[stripe]) {
-			lags, rate = true, float64(s.lag.came)/s.lag.lasted.Seconds()
-		}
-		if s.lag.deficit > s.supply.piece()/2 {
-			behind |= 1 << stripe
-		}
-	}
-	if !lags {
-		return 0, 0
-	}
-	w.complaints++
-	w.stripes[0].lag, w.stripes[1].lag = lag{}, lag{}
-	return behind, rate
-}
-
-// lags compares what a link brings with the mean rate of its stripe. A parent that is catching up announces faster than any link can follow.
-func (s *stripeWatch) lags(now time.Time, link linkState) bool {
-	l, gap := &s.lag, s.supply.gap()
-	took, before := now.Sub(l.sampled), l.state
-	if l.sampled.IsZero() || gap == 0 || link.backlog < lagPieces || link.progress < before.progress {
-		*l = lag{sampled: now, state: link, from: link.backlog}
-		return false
-	}
-	if took < gap {
-		return false
-	}
-	short := wire.LagShare*s.supply.piece()*took.Seconds()/gap.Seconds() - float64(link.progress-before.progress)
-	if l.deficit+short <= 0 {
-		*l = lag{sampled: now, state: link, from: link.backlog}
-		return false
-	}
-	if l.sampled, l.state, l.deficit = now, link, l.deficit+short; short <= 0 {
-		return false
-	}
-	l.lasted, l.came = l.lasted+took, l.came+link.progress-before.progress
-	return l.lasted >= max(lagTime, lagGaps*gap) && link.backlog >= l.from+lagPieces && l.deficit > s.supply.piece()/2
 }
 
 // spareRate returns how fast the last piece of one of some stripes came, if the next is long in being announced, and otherwise zero.

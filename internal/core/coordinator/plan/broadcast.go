@@ -20,8 +20,6 @@ const (
 	maxRacks   = 16
 	// A newcomer is taken in until the others have one part in lateShare of the pieces.
 	lateShare = 16
-	// A link that brings under graveShare of its stripe is acted on at once. One that brings more must be complained of twice.
-	graveShare = 0.65
 	// answerTime is how long a suspect has to show that it is running, beyond twice the longest that any has taken.
 	answerTime = 120 * time.Millisecond
 	// maxMates bounds how many of a stopped member's mates become suspects.
@@ -76,9 +74,10 @@ type broadcast struct {
 // rack is the members that have one name of a rack, or none.
 type rack struct {
 	name string
-	// places are those that pass pieces on. Edge is one that does not, or nil.
+	// places are those that pass pieces on. The others are at the edge (edge.go). Seated may be nil.
 	places []*place
-	edge   *place
+	seated *place
+	fed    []*place
 	// holder is one of the rack's own machines, and supplies its first member. It may be nil.
 	holder *holder
 }
@@ -102,6 +101,7 @@ type place struct {
 type assignment struct {
 	parents [wire.Stripes]wire.Addr
 	edge    bool
+	feeders [wire.MaxFeeders]wire.Addr
 	probes  uint8
 }
 
@@ -118,7 +118,11 @@ func (b *broadcast) asks(h *availability.Holding) {
 	switch {
 	case b.phase == ended, b.closed, b.places[h.Member] != nil:
 	case h.Held().None() && b.underWay():
-		b.moveToEdge(b.admit(h.Member), "a machine asked late")
+		if p := b.admit(h.Member); b.hasSeat(p.rack) {
+			b.moveToEdge(p, "a machine asked late")
+		} else {
+			b.end("machines asked late", p.Addr)
+		}
 	default:
 		if b.admit(h.Member); len(b.places) > maxMembers || len(b.racks) > maxRacks {
 			b.end("too many machines or racks asked", wire.Addr{})
@@ -153,10 +157,10 @@ func (r *rack) dependent() bool { return r.holder == nil }
 
 // members returns a new list of the rack's.
 func (r *rack) members() []*place {
-	if r.edge != nil {
-		return append(slices.Clone(r.places), r.edge)
+	if r.seated != nil {
+		return slices.Concat(r.places, []*place{r.seated}, r.fed)
 	}
-	return slices.Clone(r.places)
+	return slices.Concat(r.places, r.fed)
 }
 
 func (b *broadcast) admit(m *availability.Member) *place {
@@ -169,56 +173,6 @@ func (b *broadcast) admit(m *availability.Member) *place {
 	return p
 }
 
-// judgeLag takes a member's word that a link lags. The member knows only how fast its parent announces, which may be a burst.
-func (b *broadcast) judgeLag(p *place, complaint *wire.PlanFailing) {
-	if !p.planned() {
-		return
-	}
-	i := slices.IndexFunc(b.holders, func(h *holder) bool { return slices.Contains(p.ancestors(0), &h.place) })
-	if i < 0 || float64(complaint.Rate) >= wire.LagShare*b.holders[i].meanPace()/wire.Stripes {
-		b.tell(p, false)
-		return
-	}
-	if float64(complaint.Rate) >= graveShare*b.holders[i].meanPace()/wire.Stripes && p.accused != complaint.Laggard {
-		p.accused = complaint.Laggard
-		return
-	}
-	for _, laggard := range [...]*place{p, p.parents[0], p.parents[1]} {
-		if laggard.Addr == complaint.Laggard && b.places[laggard.Member] == laggard {
-			b.moveToEdge(laggard, "several machines or links lagged")
-		}
-	}
-}
-
-// moveToEdge has a member take the copy that the trees have to spare, and supply nobody. Its rack goes to the bottom of the trees,
-// where that copy is. If the copy is taken, the plan ends.
-func (b *broadcast) moveToEdge(p *place, cause string) {
-	r := p.rack
-	if r.edge == p {
-		return
-	}
-	if b.phase != running || r.edge != nil || (b.fedBySource(r) && b.sourceEdges() > 0) {
-		b.end(cause, p.Addr)
-		return
-	}
-	r.places, r.edge, b.changed = replaceWithLast(r.places, p), p, true
-	if r.dependent() {
-		b.racks = append(replaceWithLast(b.racks, r), r)
-	}
-}
-
-func (b *broadcast) fedBySource(r *rack) bool { return r.dependent() || r.holder == b.source }
-
-// sourceEdges counts the members at the edge of the source's trees.
-func (b *broadcast) sourceEdges() (count int) {
-	for _, r := range b.racks {
-		if r.edge != nil && b.fedBySource(r) {
-			count++
-		}
-	}
-	return count
-}
-
 // remove gives a member's place to the last of its rack, and an empty rack's to the last rack, so that few others get new
 // parents. Machines often stop together, so the next in line for that place become suspects.
 func (b *broadcast) remove(now time.Time, p *place) {
@@ -228,12 +182,15 @@ func (b *broadcast) remove(now time.Time, p *place) {
 	delete(b.places, p.Member)
 	b.changed = true
 	r := p.rack
-	if r.edge == p {
-		r.edge = nil
-	} else {
+	switch {
+	case r.seated == p:
+		r.seated = nil
+	case p.atEdge():
+		r.fed = replaceWithLast(r.fed, p)
+	default:
 		r.places = replaceWithLast(r.places, p)
 	}
-	if len(r.places) == 0 && r.edge == nil {
+	if len(r.members()) == 0 {
 		b.racks = replaceWithLast(b.racks, r)
 	}
 	b.suspect(now, r.places[max(len(r.places)-maxMates, 0):])
@@ -308,8 +265,8 @@ func (b *broadcast) mayRearrange(now time.Time) bool {
 // rearrange works out the trees, and tells the members whose parents have changed. A rack that has a holder takes nothing
 // from outside, and the source supplies all the others.
 func (b *broadcast) rearrange(now time.Time) {
-	if b.sourceEdges() > 1 {
-		b.end("the holders that are left cannot supply the machines that lag", wire.Addr{})
+	if b.unseatSurplus(); slices.ContainsFunc(b.racks, b.overfed) {
+		b.end("too few machines are left to supply those that lag or asked late", wire.Addr{})
 		return
 	}
 	b.changed, b.arranged = false, now
@@ -325,8 +282,11 @@ func (b *broadcast) rearrange(now time.Time) {
 			probes = append(probes, members[1+i])
 		}
 	}
+	for _, r := range b.racks {
+		r.assignFeeders()
+	}
 	for _, p := range b.members() {
-		next := assignment{parents: [...]wire.Addr{p.parents[0].Addr, p.parents[1].Addr}, edge: p.rack.edge == p}
+		next := assignment{parents: [...]wire.Addr{p.parents[0].Addr, p.parents[1].Addr}, edge: p.atEdge(), feeders: p.feeders()}
 		if slices.Contains(probes, p) {
 			next.probes = allStripes &^ p.children
 		}
@@ -348,12 +308,12 @@ func (b *broadcast) arrangeBelow(h *holder) (members []*place) {
 			own = r.places
 		case h != b.source || !r.dependent():
 			continue
-		case r.edge != nil:
+		case r.seated != nil:
 			tail = r.places
 		default:
 			racks = append(racks, r.places)
 		}
-		edge = cmp.Or(r.edge, edge)
+		edge = cmp.Or(r.seated, edge)
 	}
 	members = slices.Concat(own, slices.Concat(racks...), tail)
 	if edge != nil {
@@ -383,6 +343,7 @@ func (b *broadcast) tell(p *place, confirm bool) {
 	b.send(p.Addr, &wire.Plan{
 		Release: b.release, Parents: slices.Clone(p.told.parents[:]), Edge: p.told.edge, Probes: p.told.probes,
 		Depth: uint8(min(depth, math.MaxUint8)), Confirm: confirm,
+		Feeders: slices.DeleteFunc(slices.Clone(p.told.feeders[:]), func(a wire.Addr) bool { return !a.IsValid() }),
 	})
 }
 

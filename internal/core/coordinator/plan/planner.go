@@ -75,6 +75,7 @@ func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire
 	switch b := p.byRelease[complaint.Release]; {
 	case b == nil || b.phase != running || b.places[m] == nil:
 		p.send(m.Addr, &wire.Plan{Release: complaint.Release})
+	case complaint.Trouble == wire.Lagging && b.places[m].atEdge():
 	case complaint.Trouble == wire.Lagging && !complaint.Laggard.IsValid():
 		b.end("a machine's stripe stopped or lagged for long, or the machine was paused", m.Addr)
 	case complaint.Trouble == wire.Lagging:
