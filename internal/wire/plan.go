@@ -31,7 +31,7 @@ type Plan struct {
 	// Probes has a bit for each stripe whose pieces the member asks for only once its parent has all of them. Those transfers
 	// show how fast the member's link could be.
 	Probes uint8 `cbor:"6,keyasint,omitzero"`
-	// Edge is set if nobody depends on the member, so that it need not complain of its links.
+	// Edge is set if nobody depends on the member, so that its links may lag.
 	Edge bool `cbor:"7,keyasint,omitzero"`
 	// Feeders, if there are any, supply a member at the edge in equal shares, whatever the stripe. They include the Parents.
 	Feeders []Addr `cbor:"8,keyasint,omitempty"`
@@ -50,9 +50,9 @@ func (m *Plan) valid() bool {
 type PlanFailing struct {
 	Release uint64  `cbor:"1,keyasint"`
 	Trouble Trouble `cbor:"2,keyasint,omitzero"`
-	// Laggard is the machine at fault, for Lagging: a parent, or the member itself. If there is none, the member has left the plan.
+	// Laggard is the machine at fault, for Lagging: a child, or the member itself. If there is none, the member has left the plan.
 	Laggard Addr `cbor:"3,keyasint,omitzero"`
-	// Rate is in bytes a second: what the lagging link has brought of a stripe, or for SlowSource how fast a piece has just come.
+	// Rate is in bytes a second: how fast the release would go at the pace of the lagging link, or for SlowSource how fast a piece has just come.
 	Rate int64 `cbor:"4,keyasint,omitzero"`
 }
 
@@ -66,7 +66,7 @@ const (
 	// SlowSource says that the member's port is mostly idle.
 	SlowSource
 	_
-	// Lagging says that a link from a parent keeps falling behind.
+	// Lagging says that a link to a child keeps falling behind.
 	Lagging
 	// LeftPlan, with no Laggard, says that the member has turned to the mesh.
 	LeftPlan = Lagging
@@ -84,6 +84,8 @@ type Follows struct {
 	Stripes uint8 `cbor:"1,keyasint,omitzero"`
 	// Early are those of them whose pieces the sender wants announced as soon as they begin to arrive.
 	Early uint8 `cbor:"2,keyasint,omitzero"`
+	// Edge is as in the sender's Plan.
+	Edge bool `cbor:"3,keyasint,omitzero"`
 }
 
 func (Follows) limit() int { return SmallMessage }

@@ -1,140 +1,121 @@
 package swarm
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A link lags if it brings less than its stripe's rate while the parent has more to send. Whatever is slow further up leaves the
-// parent with no more than the one piece that it is relaying, so only the first slow link on a path shows a backlog.
+// A parent watches the links to its children. One lags if data waits for the network there, and it still carries less than its
+// stripes bring in. Whatever is slow further up leaves no data waiting, so only the first slow link on a path lags. The child could
+// not judge that as well: the announcements that would show it a backlog wait on the same link.
 
 const (
-	// leastBacklog is how many announced pieces show that the parent has a whole one.
-	leastBacklog = 2
-	// A link must fall short for lagTime, or lagGaps of the stripe's gaps. That outlasts a retransmission timeout.
-	lagTime = 400 * time.Millisecond
-	lagGaps = 3
-	// A lost packet holds up the announcements too. So if those go on, crawlSamples in a row under crawlShare of the rate are enough.
-	crawlSamples = 2
-	crawlShare   = 0.3
-	// maxComplaints is how often the node says that a link lags, before it gives up waiting for an answer.
-	maxComplaints = 3
+	// A link is judged once data has waited on it for lagTime, and while lagPieces have reached the node. Each half of that time
+	// must be slow, since one retransmission timeout says nothing about a link.
+	lagTime   = 350 * time.Millisecond
+	lagPieces = 4
 )
 
-// linkState is what a stripe's parent has sent in all, and how many pieces it has announced that have yet to come.
-type linkState struct {
-	progress int64
-	backlog  int
-}
-
-// lagWatch follows one stripe's link.
+// lagWatch follows the link to one child.
 type lagWatch struct {
-	// The current sample began at sampled, in this state. The last one took so long, and brought share of what it should have.
-	sampled time.Time
-	state   linkState
-	share   float64
-	// doubted is when a sample last fell well short.
-	doubted time.Time
-	run     lagRun
+	// granted is how many bytes the child has been promised under a plan.
+	granted int64
+	// ticks are the last few, oldest first. Data has waited at all of them.
+	ticks []lagTick
 }
 
-// lagRun sums up the samples since a link began to fall short.
-type lagRun struct {
-	// deficit is in bytes, and from is the backlog at the start.
-	deficit float64
-	from    int
-	// lasted is the length of the samples that fell short, in which so many bytes came. The last crawls of them were far too slow.
-	lasted time.Duration
-	came   int64
-	crawls int
+// lagTick has the bytes that the node had delivered to the child, delivered to all its children, and received.
+type lagTick struct {
+	at                     time.Time
+	toChild, all, received int64
 }
 
-// sample is called at each tick, and reports whether the link lags.
-func (l *lagWatch) sample(now time.Time, link linkState, supply *tally) bool {
-	gap, took, before := supply.gap(), now.Sub(l.sampled), l.state
-	came := link.progress - before.progress
-	if l.sampled.IsZero() || gap == 0 || came < 0 || link.backlog < leastBacklog {
-		l.sampled, l.state, l.share, l.run = now, link, 1, lagRun{from: link.backlog}
-		return false
-	}
-	if 4*took < 3*gap {
-		return false
-	}
-	due := supply.piece() * took.Seconds() / gap.Seconds()
-	l.sampled, l.state, l.share = now, link, float64(came)/due
-	r := &l.run
-	if r.deficit += wire.LagShare*due - float64(came); r.deficit <= 0 {
-		*r = lagRun{from: link.backlog}
-	}
-	if l.share >= crawlShare {
-		r.crawls = 0
-	} else if link.backlog > before.backlog {
-		r.crawls++
-	}
-	if l.share >= wire.LagShare {
-		return false
-	}
-	if r.lasted, r.came = r.lasted+took, r.came+came; r.deficit < supply.piece()/2 {
-		return false
-	}
-	l.doubted = now
-	return r.crawls >= crawlSamples || (r.lasted >= max(lagTime, lagGaps*gap) && link.backlog >= r.from+leastBacklog)
+// flow is what moved between two ticks, in copies of what the node received meanwhile.
+type flow struct{ toChild, all float64 }
+
+func between(from, to lagTick) flow {
+	received := float64(max(to.received-from.received, 1))
+	return flow{float64(to.toChild-from.toChild) / received, float64(to.all-from.all) / received}
 }
 
-// findLaggard returns the machine that keeps a stripe behind, if one does, and the rate of that stripe. A slow port of the node's own
-// holds up both stripes.
-func (s *Swarm) findLaggard(r *route) (laggard wire.Addr, rate float64) {
-	if r.edge {
-		return laggard, 0
-	}
-	links, w := s.linksOf(r), &r.watch
-	var lags [wire.Stripes]bool
-	for stripe := range w.stripes {
-		lags[stripe] = w.stripes[stripe].lag.sample(s.now, links[stripe], &w.stripes[stripe].supply)
-	}
-	for stripe, lagging := range lags {
-		if !lagging {
-			continue
-		}
-		own, other := &w.stripes[stripe].lag, &w.stripes[1-stripe].lag
-		laggard, rate = r.parents[stripe], float64(own.run.came)/own.run.lasted.Seconds()
-		if r.parents[0] != r.parents[1] && other.share < min(wire.LagShare, 2*own.share+crawlShare/2) {
-			laggard = s.Self
-		}
-		w.complaints++
-		own.run, other.run = lagRun{from: own.state.backlog}, lagRun{from: other.state.backlog}
-		break
-	}
-	return laggard, rate
+// lags reports whether a link that should carry so many copies fell short. TCP may share an uplink unevenly, so it does not count if
+// the other links made up for that.
+func (f flow) lags(due float64) bool {
+	return f.toChild < wire.LagShare*due && f.all < (1+wire.LagShare)/2
 }
 
-// linksOf returns the state of each stripe's link. If they share a parent, each has half of its progress.
-func (s *Swarm) linksOf(r *route) (links [wire.Stripes]linkState) {
-	for _, a := range r.fresh {
-		links[wire.StripeOf(a.piece)].backlog++
+// due returns how many copies the neighbour should get from the node. It is zero if nobody depends on the neighbour, and
+// for a second link to it.
+func (n *neighbour) due() float64 {
+	if n.atEdge || n.twin {
+		return 0
+	}
+	return float64(n.follows&1+n.follows>>1) / wire.Stripes
+}
+
+// deliveredToChild returns how many bytes of pieces have reached a child, before any coding.
+func (n *neighbour) deliveredToChild() int64 {
+	if n.lag.granted == 0 {
+		return 0
+	}
+	return n.lag.granted - n.link.Queued() - (n.delivery.Sent - n.delivery.Acknowledged)
+}
+
+// reviewChildren is called at each tick. It tells the coordinator of a link that lags. If the node's other links fall short too, its
+// own uplink is at fault.
+func (s *Swarm) reviewChildren() {
+	now, allDue := lagTick{at: s.now, received: s.down.received}, 0.0
+	for _, n := range s.neighbours {
+		now.all, allDue = now.all+n.deliveredToChild(), allDue+n.due()
 	}
 	for _, n := range s.neighbours {
-		switch stripes := r.from(n); {
-		case stripes == allStripes:
-			links[0].progress, links[1].progress = links[0].progress+n.progress/2, links[1].progress+n.progress/2
-		case stripes.has(0):
-			links[0].progress += n.progress
-		case stripes.has(1):
-			links[1].progress += n.progress
+		if n.due() == 0 {
+			continue
 		}
-		for _, q := range n.requests {
-			if q.route == r && !q.cancelled && !q.announced.IsZero() && r.from(n).has(q.piece) {
-				links[wire.StripeOf(q.piece)].backlog++
+		w, waits := &n.lag, false
+		now.toChild = 0
+		for _, twin := range s.neighbours {
+			if twin.is(n.link.Peer()) {
+				now.toChild, waits = now.toChild+twin.deliveredToChild(), waits || twin.delivery.Backlogged
 			}
 		}
+		planned := slices.IndexFunc(n.views, func(v *view) bool { return v.wants && v.file.route() != nil })
+		if !waits || planned < 0 {
+			w.ticks = nil
+			continue
+		}
+		f := n.views[planned].file
+		if !w.add(now, f.layout.PieceLength) || !w.lags(n.due()) {
+			continue
+		}
+		from, laggard := w.ticks[0], n.link.Peer()
+		if moved := between(from, now); moved.all-moved.toChild < wire.LagShare*(allDue-n.due()) && allDue > n.due() {
+			laggard = s.Self
+		}
+		rate := float64(max(now.toChild-from.toChild, 0)) / now.at.Sub(from.at).Seconds() / n.due()
+		s.Tell(&wire.PlanFailing{Release: f.release.number, Trouble: wire.Lagging, Laggard: laggard, Rate: int64(rate)})
+		w.ticks = []lagTick{now}
 	}
-	return links
 }
 
-// prompt reports whether the piece of a stripe that is on its way can be expected soon.
-func (w *routeWatch) prompt(now time.Time, stripe int) bool {
-	s := &w.stripes[stripe]
-	gap := s.supply.gap()
-	return w.since.IsZero() && now.Sub(s.lag.doubted) > 2*lagTime && (gap == 0 || now.Sub(s.moved) < lagGaps*gap)
+// add keeps a tick, and reports whether there are enough to judge by. A link that has closed takes its bytes out of the sums.
+func (w *lagWatch) add(now lagTick, pieceLength int64) bool {
+	if last := len(w.ticks) - 1; last >= 0 && now.all < w.ticks[last].all-pieceLength {
+		w.ticks = nil
+	}
+	w.ticks = append(w.ticks, now)
+	suffices := func(from lagTick) bool {
+		return now.at.Sub(from.at) >= lagTime && now.received-from.received >= lagPieces*pieceLength
+	}
+	for len(w.ticks) > 1 && suffices(w.ticks[1]) {
+		w.ticks = w.ticks[1:]
+	}
+	return suffices(w.ticks[0])
+}
+
+func (w *lagWatch) lags(due float64) bool {
+	first, middle, last := w.ticks[0], w.ticks[len(w.ticks)/2], w.ticks[len(w.ticks)-1]
+	return between(first, middle).lags(due) && between(middle, last).lags(due)
 }

@@ -152,7 +152,7 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 	case *wire.Have:
 		s.hearHave(n, m)
 	case *wire.Follows:
-		n.follows, n.early = stripeSet(m.Stripes), stripeSet(m.Early)
+		n.hearFollows(m)
 	case *wire.Bringing:
 		for _, r := range s.rack.hearBringing(n, m) {
 			s.cancel(func(other *request) bool { return other == r })

@@ -12,10 +12,16 @@ import (
 
 // child is what a node keeps of a neighbour that takes stripes from it.
 type child struct {
-	// follows and early are as in wire.Follows.
+	// follows, early and atEdge are as in wire.Follows.
 	follows, early stripeSet
+	atEdge         bool
+	lag            lagWatch
 	// parked are the requests for pieces that the node lacks, and wants.
 	parked []*wire.Request
+}
+
+func (n *neighbour) hearFollows(m *wire.Follows) {
+	n.follows, n.early, n.atEdge, n.lag.ticks = stripeSet(m.Stripes), stripeSet(m.Early), m.Edge, nil
 }
 
 // canAnswer reports whether a loaded file has the piece for a request.
@@ -27,6 +33,9 @@ func (f *file) canAnswer(m *wire.Request) bool {
 // was then broken off, may come only at the end. A request for that must be refused, or it would fill the child's window.
 func (n *neighbour) park(f *file, m *wire.Request) bool {
 	expected := m.Ahead || f.arriving.Test(uint(m.Index))
+	if f.canAnswer(m) && m.Planned {
+		n.lag.granted += f.layout.Length(m.Index) - m.Offset
+	}
 	if f.canAnswer(m) || !m.Planned || !expected || !f.wants() || len(n.parked) >= maxPlanned {
 		return false
 	}

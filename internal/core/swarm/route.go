@@ -96,7 +96,6 @@ func (s *Swarm) Follow(m *wire.Plan) {
 		release.route = &route{}
 	}
 	r := release.route
-	r.watch.complaints = 0
 	r.edge, r.relays = m.Edge, allStripes&^stripeSet(m.Probes)
 	s.chooseEarly(r)
 	for stripe, parent := range m.Parents {
@@ -126,7 +125,7 @@ func (s *Swarm) connectRelease(release *release, peer wire.Addr) {
 func (s *Swarm) cancelStripe(r *route, stripe int) {
 	for _, n := range s.neighbours {
 		for i, q := range n.requests {
-			coming := i == 0 && !q.ahead && r.watch.prompt(s.now, stripe)
+			coming := i == 0 && !q.ahead && r.watch.since.IsZero() && r.watch.stripes[stripe].supply.count < gapSamples/4
 			if q.route == r && wire.StripeOf(q.piece) == stripe && !q.cancelled && !coming {
 				s.withdraw(n, q)
 			}
@@ -217,6 +216,7 @@ func followed(planned []*release, n *neighbour) (follows wire.Follows) {
 		stripes := release.route.from(n)
 		follows.Stripes |= uint8(stripes)
 		follows.Early |= uint8(stripes & release.route.early)
+		follows.Edge = follows.Edge || (stripes != 0 && release.route.edge)
 	}
 	return follows
 }
@@ -396,6 +396,7 @@ func (p *picker) pickOlder(r *route, n *neighbour, stripes stripeSet) (best *vie
 
 // reviewRoutes acts on the symptoms of each route.
 func (s *Swarm) reviewRoutes() {
+	s.reviewChildren()
 	for _, release := range s.planned() {
 		s.reviewRoute(release)
 	}
@@ -420,17 +421,14 @@ func (s *Swarm) reviewRoute(release *release) {
 	s.chooseEarly(r)
 	lost := s.neighbourAt(r.parents[0], s.Site) == nil || s.neighbourAt(r.parents[1], s.Site) == nil
 	symptom := r.watch.review(s.now, lacked, lost)
-	laggard, rate := s.findLaggard(r)
 	complain := func(m wire.PlanFailing) {
 		m.Release = release.number
 		s.Tell(&m)
 	}
 	switch {
-	case symptom == abandoned, r.watch.complaints > maxComplaints:
+	case symptom == abandoned:
 		complain(wire.PlanFailing{Trouble: wire.LeftPlan})
 		s.leavePlan(release)
-	case laggard.IsValid():
-		complain(wire.PlanFailing{Trouble: wire.Lagging, Laggard: laggard, Rate: int64(rate)})
 	case symptom == stopped:
 		complain(wire.PlanFailing{Trouble: wire.StripeStopped})
 	}

@@ -1,8 +1,6 @@
 package swarm
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -38,8 +36,6 @@ type routeWatch struct {
 	stripes [wire.Stripes]stripeWatch
 	// since is when a stripe was found to have stopped, or zero. Reported is when review last said so.
 	since, reported time.Time
-	// complaints counts the times that a link was found to lag, since the coordinator last sent a Plan.
-	complaints int
 }
 
 type stripeWatch struct {
@@ -51,7 +47,6 @@ type stripeWatch struct {
 	// arrivals is the time between the stripe's pieces, and supply what its parents have announced.
 	arrivals meanGap
 	supply   tally
-	lag      lagWatch
 	// open counts the requests to parents, and asked is when the first of them was made.
 	open  int
 	asked time.Time
@@ -70,24 +65,10 @@ func (m *meanGap) add(gap time.Duration) {
 	m.mean += (gap - m.mean) / time.Duration(m.samples)
 }
 
-// tally counts a stripe's announcements since the first.
+// tally counts a stripe's announcements.
 type tally struct {
-	first, last time.Time
-	count       int
-	bytes       int64
-	latest      [5]time.Duration // gaps, in no order
-}
-
-// gap returns the usual time between the announcements. In the mean a stop, and the burst that follows it, cancel out. But the mean
-// is slow to forget a laggard further up, so the median of the latest counts too, unless pieces come so fast that it shows only batches.
-func (t tally) gap() time.Duration {
-	const leastMedian = 50 * time.Millisecond
-	mean := t.last.Sub(t.first) / time.Duration(max(t.count-1, 1))
-	if t.count <= len(t.latest) {
-		return mean
-	}
-	slices.Sort(t.latest[:])
-	return min(mean, max(t.latest[len(t.latest)/2], leastMedian))
+	count int
+	bytes int64
 }
 
 // piece returns the mean size of the pieces.
@@ -96,9 +77,7 @@ func (t tally) piece() float64 { return float64(t.bytes) / float64(max(t.count, 
 // announced is called when a parent announces a piece.
 func (w *routeWatch) announced(now time.Time, piece int, bytes int64) {
 	t := &w.stripes[wire.StripeOf(piece)].supply
-	t.first = cmp.Or(t.first, now)
-	t.latest[t.count%len(t.latest)] = now.Sub(cmp.Or(t.last, now))
-	t.last, t.count, t.bytes = now, t.count+1, t.bytes+bytes
+	t.count, t.bytes = t.count+1, t.bytes+bytes
 }
 
 // restart is called when a stripe gets a new parent.

@@ -61,6 +61,10 @@ type broadcast struct {
 	// peak is the best pace of any holder, and port the best rate at which a member has had a piece. Probed is set once that has been acted on.
 	peak, port float64
 	probed     bool
+	// slowLinks counts the links between racks that have lagged.
+	slowLinks int
+	// looked counts the calls of reviewStragglers.
+	looked int
 	// changed is set if the members or the holders have, since the trees were arranged.
 	changed  bool
 	arranged time.Time
@@ -91,8 +95,9 @@ type place struct {
 	told    assignment
 	// children has a bit for each stripe in which the member has any.
 	children uint8
-	// accused is the machine that it has last called a little slow.
-	accused wire.Addr
+	// uplink and inlinks have the complaints of the member's uplink, and of the link from each parent.
+	uplink  complaints
+	inlinks [wire.Stripes]complaints
 	// suspected is when the machine was last asked to show that it is running.
 	suspected time.Time
 }

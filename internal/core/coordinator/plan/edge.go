@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -11,34 +13,117 @@ import (
 // thin, equal shares, which slows the trees by one share for each. If that would cost more than the mesh does, the plan ends.
 
 const (
-	// A link that brings under graveShare of its stripe is acted on at once. One that brings more must be complained of twice.
-	graveShare = 0.65
+	// A machine goes to the edge once its lag has cost the machines below it mostLost. Its first complaint stands for firstComplaint.
+	// Where no seat is free a wrong verdict costs more.
+	mostLost         = 180 * time.Millisecond
+	mostLostUnseated = 330 * time.Millisecond
+	firstComplaint   = 400 * time.Millisecond
+	complaintLife    = time.Second
+	// maxSlowLinks is how many links between racks are put down to a machine. The next shows that a rack's own link is the limit.
+	maxSlowLinks = 1
+	// A member may lack one part in stragglerShare of the pieces that its top has, and stragglerPieces for the depth of the trees.
+	stragglerShare  = 4
+	stragglerPieces = 16
+	// The mesh takes about meshLoss times the square root of the number of pieces longer than the trees do, counted in pieces.
+	meshLoss = 2.2
 	// leastFeeders is how many members of a rack must pass pieces on for each one that they feed.
 	leastFeeders = 3
 )
 
 func (p *place) atEdge() bool { return p.rack.seated == p || slices.Contains(p.rack.fed, p) }
 
-// judgeLag takes a member's word that a link lags. The member knows only how fast its parent announces, which may be a burst.
-func (b *broadcast) judgeLag(p *place, complaint *wire.PlanFailing) {
-	if !p.planned() {
+// complaints are those of one link, or uplink, that have followed each other closely.
+type complaints struct {
+	first, last time.Time
+	from        *place
+}
+
+func (c *complaints) current(now time.Time) bool { return now.Sub(c.last) < complaintLife }
+
+// add returns for how long the complaints have gone on.
+func (c *complaints) add(now time.Time, from *place) time.Duration {
+	if !c.current(now) {
+		c.first = now
+	}
+	c.last, c.from = now, from
+	return now.Sub(c.first)
+}
+
+// judgeLag takes a parent's word that its uplink lags, or its link to one child. The parent knows only how fast it receives, which
+// may be a burst. The milder the lag, and the less sure its cause, the longer it must last.
+func (b *broadcast) judgeLag(now time.Time, p *place, complaint *wire.PlanFailing) {
+	source := b.holderOf(p)
+	if source == nil {
 		return
 	}
-	suspects := []*place{p, p.parents[0], p.parents[1]}
-	accused := slices.IndexFunc(suspects, func(s *place) bool { return s.Addr == complaint.Laggard && b.places[s.Member] == s })
-	source := slices.IndexFunc(b.holders, func(h *holder) bool { return slices.Contains(p.ancestors(0), &h.place) })
-	if accused < 0 || source < 0 { // The member has new parents, or soon will.
+	share := float64(complaint.Rate) * (1 + p.rack.burden()) / source.meanPace()
+	if !(share < wire.LagShare) {
 		return
 	}
-	laggard := suspects[accused]
-	switch due := b.holders[source].meanPace() / wire.Stripes / (1 + laggard.rack.burden()); {
-	case float64(complaint.Rate) >= wire.LagShare*due:
-		b.tell(p, false)
-	case float64(complaint.Rate) >= graveShare*due && p.accused != laggard.Addr:
-		p.accused = laggard.Addr
+	allowed := mostLost
+	if !b.hasSeat(p.rack) {
+		allowed = mostLostUnseated
+	}
+	lost := func(lasted time.Duration) bool {
+		return (1-share)*(lasted+firstComplaint).Seconds() > allowed.Seconds()
+	}
+	if complaint.Laggard == p.Addr {
+		if lost(p.uplink.add(now, p)) {
+			b.moveToEdge(p, "too many machines lagged")
+		}
+		return
+	}
+	children := slices.DeleteFunc(b.members(), func(c *place) bool { return c.atEdge() || !slices.Contains(c.parents[:], p) })
+	i := slices.IndexFunc(children, func(c *place) bool { return c.Addr == complaint.Laggard })
+	if i < 0 {
+		return
+	}
+	child := children[i]
+	stripe := slices.Index(child.parents[:], p)
+	link, other := &child.inlinks[stripe], &child.inlinks[1-stripe]
+	twice := (link.current(now) && link.from != p) || (other.current(now) && other.from != p)
+	lasted := link.add(now, p)
+	switch {
+	case twice && lost(lasted): // Two parents agree.
+		b.moveToEdge(child, "too many machines lagged")
+	case !lost(lasted - firstComplaint/2):
+	case child.Rack == p.Rack && len(children) > 1:
+		b.moveToEdge(child, "too many machines lagged")
+	case child.Rack != p.Rack && b.slowLinks >= maxSlowLinks:
+		b.end("links between racks lagged", p.Addr)
 	default:
-		b.moveToEdge(laggard, "too many machines or links lagged")
+		if child.Rack != p.Rack {
+			b.slowLinks++
+		}
+		b.moveToEdge(p, "too many machines lagged")
 	}
+}
+
+// reviewStragglers ends the plan if a member is far behind its top, although no parent has said so. A parent that has finished has
+// nothing to compare its links with. One member is looked at each time, since a laggard holds up many.
+func (b *broadcast) reviewStragglers() {
+	members := b.members()
+	b.looked++
+	p := members[b.looked%len(members)]
+	h := b.holderOf(p)
+	if h == nil || h.top == nil || p.atEdge() {
+		return
+	}
+	_, own := b.pieces(p)
+	all, top := b.pieces(h.top)
+	unreported := h.meanPace() * complaintLife.Seconds() / float64(b.files[0].Layout.PieceLength)
+	if float64(top-own) > float64(all)/stragglerShare+unreported+stragglerPieces {
+		b.end("a machine was far behind the others", p.Addr)
+	}
+}
+
+// holderOf returns the holder at which a member's trees start, or nil.
+func (b *broadcast) holderOf(p *place) *holder {
+	above := p.ancestors(0)
+	if i := slices.IndexFunc(b.holders, func(h *holder) bool { return slices.Contains(above, &h.place) }); i >= 0 {
+		return b.holders[i]
+	}
+	return nil
 }
 
 // moveToEdge has a member supply nobody. If it is seated, its rack goes to the bottom of the trees, where the spare copy is.
@@ -86,7 +171,13 @@ func (r *rack) burden() float64 {
 }
 
 // overfed reports whether a rack has too many members to feed.
-func (b *broadcast) overfed(r *rack) bool { return leastFeeders*len(r.fed) > len(r.places) }
+func (b *broadcast) overfed(r *rack) bool {
+	if len(r.fed) == 0 {
+		return false
+	}
+	pieces, _ := b.pieces(r.fed[0])
+	return leastFeeders*len(r.fed) > len(r.places) || r.burden() > meshLoss/math.Sqrt(float64(pieces))
+}
 
 // feeder returns one of the feeders of the rack's fed member with some number. The members take turns, from the bottom of the trees.
 func (r *rack) feeder(fed, number int) *place {

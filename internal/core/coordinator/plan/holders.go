@@ -45,6 +45,8 @@ type holder struct {
 type sample struct {
 	began time.Time
 	bytes int64
+	// renewed is set from the second sample on.
+	renewed bool
 	// opened is when the member became the top, and all is what it has gained since.
 	opened time.Time
 	all    int64
@@ -194,13 +196,15 @@ func (b *broadcast) reviewPaces() {
 			continue
 		}
 		gained, expected := float64(h.sample.bytes), b.expectedOf(h)
-		h.pace = max(gained-piece, 1) / took.Seconds() // The sample may have begun in the middle of a piece.
-		b.peak = max(b.peak, h.pace)
 		h.slow = expected*took.Seconds()-gained > max(slackPieces*piece, expected*slackTime.Seconds())
+		if h.slow || !h.sample.renewed || took >= sampleTime/2 {
+			h.pace = max(gained-piece, 1) / took.Seconds() // The sample may have begun in the middle of a piece.
+		}
+		b.peak = max(b.peak, h.pace)
 		rivalled := slices.ContainsFunc(b.holders, func(other *holder) bool { return other != h && (other.pace > 0 || other.top != nil) })
 		h.rests = h.rests || (!rivalled && gained >= samplePieces/4*piece && float64(left) > trialShare*gained)
 		if took >= sampleTime && gained >= samplePieces*piece {
-			h.sample.began, h.sample.bytes = h.top.Reported, 0
+			h.sample.began, h.sample.bytes, h.sample.renewed = h.top.Reported, 0, true
 		}
 	}
 }

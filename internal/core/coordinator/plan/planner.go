@@ -79,7 +79,7 @@ func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire
 	case complaint.Trouble == wire.Lagging && !complaint.Laggard.IsValid():
 		b.end("a machine's stripe stopped or lagged for long, or the machine was paused", m.Addr)
 	case complaint.Trouble == wire.Lagging:
-		b.judgeLag(b.places[m], complaint)
+		b.judgeLag(now, b.places[m], complaint)
 	case complaint.Trouble == wire.SlowSource && !b.probed:
 		b.port = max(b.port, float64(complaint.Rate))
 	case complaint.Trouble == wire.StripeStopped:
@@ -100,6 +100,9 @@ func (p *Planner) Review(now time.Time) {
 		if b.phase == running {
 			b.reviewPaces()
 			b.chooseHolders(p.policyFor(b))
+		}
+		if b.phase == running && !b.changed {
+			b.reviewStragglers()
 		}
 	}
 }
