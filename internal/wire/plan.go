@@ -46,34 +46,35 @@ func (m *Plan) valid() bool {
 		len(m.Feeders) <= MaxFeeders && all(m.Feeders, validAddr)
 }
 
-// PlanFailing tells the coordinator that a member's parents do not supply it as fast as its link could take.
+// PlanFailing tells the coordinator of trouble under a Plan.
 type PlanFailing struct {
 	Release uint64  `cbor:"1,keyasint"`
 	Trouble Trouble `cbor:"2,keyasint,omitzero"`
-	// Laggard is the machine at fault, for Lagging: a child, or the member itself. If there is none, the member has left the plan.
+	// Laggard is the machine that seems to be at fault for Lagging: a child, or the member itself.
 	Laggard Addr `cbor:"3,keyasint,omitzero"`
-	// Rate is in bytes a second: how fast the release would go at the pace of the lagging link, or for SlowSource how fast a piece has just come.
-	Rate int64 `cbor:"4,keyasint,omitzero"`
+	// Rate is how fast the release would go at the pace of the lagging link, or for SlowSource how fast a piece has just come. Intake
+	// is how fast the member received meanwhile. Both are in bytes a second.
+	Rate   int64 `cbor:"4,keyasint,omitzero"`
+	Intake int64 `cbor:"5,keyasint,omitzero"`
 }
 
-// Trouble is what is wrong with a member's supply under a Plan.
+// Trouble is what is wrong under a Plan.
 type Trouble uint8
 
 // The kinds of trouble.
 const (
 	// StripeStopped says that the member is waiting for a stripe that has stopped.
-	StripeStopped Trouble = iota
+	StripeStopped Trouble = 0
 	// SlowSource says that the member's port is mostly idle.
-	SlowSource
-	_
-	// Lagging says that a link to a child keeps falling behind.
-	Lagging
-	// LeftPlan, with no Laggard, says that the member has turned to the mesh.
+	SlowSource Trouble = 1
+	// Lagging, with a Laggard, says that the link to a child keeps falling behind.
+	Lagging Trouble = 3
+	// LeftPlan, with none, says that the member has turned to the mesh.
 	LeftPlan = Lagging
 )
 
 func (m *PlanFailing) valid() bool {
-	return m.Trouble <= Lagging && (!m.Laggard.IsValid() || validAddr(m.Laggard)) && m.Rate >= 0
+	return m.Trouble <= Lagging && (!m.Laggard.IsValid() || validAddr(m.Laggard)) && m.Rate >= 0 && m.Intake >= 0
 }
 
 func (PlanFailing) limit() int { return SmallMessage }

@@ -73,6 +73,9 @@ func troubled(name string, healthy func() Scenario) (rows []Workload) {
 		s.Sites[0].Holds = map[int][]int{0: {0}, 1: {0}}
 		s.Pulls = s.Pulls[2:]
 	})
+	add("-one-late", func(s *Scenario) { s.Pulls[5].At += s.Floor() / 3 })
+	add("-one-slow-uplink", func(s *Scenario) { s.Sites[0].Weak, s.Sites[0].WeakUp = 1, s.Sites[0].Link/5 })
+	add("-holders-busy-and-lost", func(s *Scenario) { s.troubleHolders(0, 13, 2) })
 	add("-killed", func(s *Scenario) { s.strikeThree(Kill, 0, 0.4) })
 	add("-frozen", func(s *Scenario) { s.strikeThree(Pause, 0, 0.4) })
 	add("-uplinks-halve", func(s *Scenario) { s.strikeThree(SlowUpload, 2, 0.4) })
@@ -83,6 +86,17 @@ func troubled(name string, healthy func() Scenario) (rows []Workload) {
 		s.Faults = []Fault{{Kind: Kill, Aim: Coordinator, Count: 1, Delay: s.Pulls[0].At + s.Floor()*2/5, For: Forever}}
 	})
 	return rows
+}
+
+// troubleHolders gives two more machines the release. Other traffic leaves the first a part of its uplink, and the second vanishes
+// at the peak.
+func (s *Scenario) troubleHolders(busy, lost int, divisor int64) {
+	s.Sites[0].Holds = map[int][]int{busy: {0}, lost: {0}}
+	s.Pulls = slices.DeleteFunc(s.Pulls, func(p Pull) bool { return p.Node == busy || p.Node == lost })
+	s.Faults = append(s.Faults,
+		Fault{Kind: SlowUpload, Victims: []int{busy}, Rate: s.Sites[0].Link / divisor, Delay: s.Pulls[0].At / 2, For: 5 * s.Floor()},
+		Fault{Kind: Destroy, Victims: []int{lost}, Delay: s.Pulls[0].At + s.Floor()*2/5, For: Forever},
+	)
 }
 
 // strikeThree aims a fault at the first machine to ask and at two more, after some share of the floor. A fault that

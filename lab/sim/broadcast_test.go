@@ -38,7 +38,7 @@ func TestAPlanReplacesMachinesWhosePullsAreCancelled(t *testing.T) {
 	wantTarget(t, Workload{Scenario: s, Target: broadcastTarget})
 }
 
-// A tree is as slow as its slowest link, so a slow machine must end the plan wherever it is.
+// A tree is as slow as its slowest link, so a slow machine must be found wherever it is.
 func TestNoPlaceInAPlanLetsASlowMachineHoldUpTheRest(t *testing.T) {
 	for _, kind := range []Kind{SlowUpload, Throttle} {
 		for victim := range 11 {

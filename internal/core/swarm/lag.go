@@ -94,8 +94,11 @@ func (s *Swarm) reviewChildren() {
 		if moved := between(from, now); moved.all-moved.toChild < wire.LagShare*(allDue-n.due()) && allDue > n.due() {
 			laggard = s.Self
 		}
-		rate := float64(max(now.toChild-from.toChild, 0)) / now.at.Sub(from.at).Seconds() / n.due()
-		s.Tell(&wire.PlanFailing{Release: f.release.number, Trouble: wire.Lagging, Laggard: laggard, Rate: int64(rate)})
+		seconds := now.at.Sub(from.at).Seconds()
+		s.Tell(&wire.PlanFailing{
+			Release: f.release.number, Trouble: wire.Lagging, Laggard: laggard,
+			Rate: int64(float64(max(now.toChild-from.toChild, 0)) / seconds / n.due()), Intake: int64(float64(now.received-from.received) / seconds),
+		})
 		w.ticks = []lagTick{now}
 	}
 }

@@ -158,7 +158,7 @@ func (v *view) noteFresh(now time.Time, piece int) {
 	}
 	r.fresh, r.heard = append(r.fresh, announcement{v.file, piece, now}), now
 	if !v.neighbour.twin {
-		r.watch.announced(now, piece, v.file.layout.Length(piece))
+		r.watch.announced(piece, v.file.layout.Length(piece))
 	}
 	for _, q := range v.neighbour.requests {
 		if q.ahead && q.file == v.file && q.piece == piece {

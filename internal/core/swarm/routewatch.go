@@ -75,7 +75,7 @@ type tally struct {
 func (t tally) piece() float64 { return float64(t.bytes) / float64(max(t.count, 1)) }
 
 // announced is called when a parent announces a piece.
-func (w *routeWatch) announced(now time.Time, piece int, bytes int64) {
+func (w *routeWatch) announced(piece int, bytes int64) {
 	t := &w.stripes[wire.StripeOf(piece)].supply
 	t.count, t.bytes = t.count+1, t.bytes+bytes
 }

@@ -18,8 +18,9 @@ const (
 	// Among more members or racks than these, trouble with some is certain, and the trees are deep.
 	maxMembers = 512
 	maxRacks   = 16
-	// A newcomer is taken in until the others have one part in lateShare of the pieces.
-	lateShare = 16
+	// A newcomer is taken in until the others have one part in lateShare of the pieces, and latePieces.
+	lateShare  = 8
+	latePieces = 8
 	// answerTime is how long a suspect has to show that it is running, beyond twice the longest that any has taken.
 	answerTime = 120 * time.Millisecond
 	// maxMates bounds how many of a stopped member's mates become suspects.
@@ -75,6 +76,9 @@ type broadcast struct {
 	slowestAnswer time.Duration
 }
 
+// unplanned reports whether this coordinator has never run a plan for the broadcast, which may be nil.
+func (b *broadcast) unplanned() bool { return b == nil || b.began.IsZero() }
+
 // rack is the members that have one name of a rack, or none.
 type rack struct {
 	name string
@@ -98,6 +102,8 @@ type place struct {
 	// uplink and inlinks have the complaints of the member's uplink, and of the link from each parent.
 	uplink  complaints
 	inlinks [wire.Stripes]complaints
+	// blamed is the parent that went to the edge for its link to this member, or nil.
+	blamed *place
 	// suspected is when the machine was last asked to show that it is running.
 	suspected time.Time
 }
@@ -155,7 +161,7 @@ func (b *broadcast) underWay() bool {
 	// The first member outside the holders' racks shows how far the release has come.
 	pacer := b.racks[max(slices.IndexFunc(b.racks, (*rack).dependent), 0)].members()[0]
 	all, held := b.pieces(pacer)
-	return held > max(minPieces, all/lateShare)
+	return held > max(latePieces, all/lateShare)
 }
 
 func (r *rack) dependent() bool { return r.holder == nil }

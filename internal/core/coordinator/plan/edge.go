@@ -85,6 +85,7 @@ func (b *broadcast) judgeLag(now time.Time, p *place, complaint *wire.PlanFailin
 	lasted := link.add(now, p)
 	switch {
 	case twice && lost(lasted): // Two parents agree.
+		b.acquit(child.blamed)
 		b.moveToEdge(child, "too many machines lagged")
 	case !lost(lasted - firstComplaint/2):
 	case child.Rack == p.Rack && len(children) > 1:
@@ -95,7 +96,15 @@ func (b *broadcast) judgeLag(now time.Time, p *place, complaint *wire.PlanFailin
 		if child.Rack != p.Rack {
 			b.slowLinks++
 		}
+		child.blamed = p
 		b.moveToEdge(p, "too many machines lagged")
+	}
+}
+
+// acquit takes a member back into the trees, if it is seated. It may be nil.
+func (b *broadcast) acquit(p *place) {
+	if p != nil && p.rack.seated == p {
+		p.rack.places, p.rack.seated = append(p.rack.places, p), nil
 	}
 }
 

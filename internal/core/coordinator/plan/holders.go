@@ -24,8 +24,9 @@ const (
 	leastSample  = 400 * time.Millisecond
 	sampleTime   = 2 * time.Second
 	samplePieces = 32
-	// trialShare is how many times a sample's bytes must be left, for another holder to be worth trying.
-	trialShare = 4
+	// A holder without a rival gives another a trial after trialPieces, if trialShare times as many are left.
+	trialPieces = 8
+	trialShare  = 4
 )
 
 // holder is a machine that has all of a broadcast's files.
@@ -45,8 +46,9 @@ type holder struct {
 type sample struct {
 	began time.Time
 	bytes int64
-	// renewed is set from the second sample on.
+	// renewed is set from the second sample on, and left is how many bytes the top lacks.
 	renewed bool
+	left    int64
 	// opened is when the member became the top, and all is what it has gained since.
 	opened time.Time
 	all    int64
@@ -54,7 +56,7 @@ type sample struct {
 	held map[*availability.File]int64
 }
 
-// Holders is what the planner needs to know of the holders' other work.
+// holderPolicy is what the planner needs to know of the holders' other work.
 type holderPolicy struct {
 	load   func(*availability.Member) int
 	mayUse func(*availability.Member) bool
@@ -184,59 +186,78 @@ func (b *broadcast) replaceTop(top *place) {
 	b.changed = true
 }
 
-// reviewPaces measures the holders that are in use, and finds those that fall short.
+// reviewPaces measures the holders that are in use, and finds those that fall short. Their samples end together, so that a pause of
+// the release shows in all alike.
 func (b *broadcast) reviewPaces() {
-	for _, h := range b.holders {
-		if h.top == nil {
+	piece := float64(b.files[0].Layout.PieceLength)
+	inUse := slices.DeleteFunc(slices.Clone(b.holders), func(h *holder) bool { return h.top == nil })
+	for _, h := range inUse {
+		h.sample.count(h.top, b.files)
+	}
+	renew := false
+	for _, h := range inUse {
+		took, gained := h.sampled(), float64(h.sample.bytes)
+		if h.sample.left == 0 || took < leastSample {
 			continue
 		}
-		left := h.sample.count(h.top, b.files)
-		took, piece := h.top.Reported.Sub(h.sample.began), float64(b.files[0].Layout.PieceLength)
-		if h.sample.began.IsZero() || left == 0 || took < leastSample {
-			continue
-		}
-		gained, expected := float64(h.sample.bytes), b.expectedOf(h)
+		expected := b.expectedOf(h, piece)
 		h.slow = expected*took.Seconds()-gained > max(slackPieces*piece, expected*slackTime.Seconds())
 		if h.slow || !h.sample.renewed || took >= sampleTime/2 {
-			h.pace = max(gained-piece, 1) / took.Seconds() // The sample may have begun in the middle of a piece.
+			h.pace = h.sampledPace(piece)
 		}
 		b.peak = max(b.peak, h.pace)
 		rivalled := slices.ContainsFunc(b.holders, func(other *holder) bool { return other != h && (other.pace > 0 || other.top != nil) })
-		h.rests = h.rests || (!rivalled && gained >= samplePieces/4*piece && float64(left) > trialShare*gained)
-		if took >= sampleTime && gained >= samplePieces*piece {
+		h.rests = h.rests || (!rivalled && gained >= trialPieces*piece && float64(h.sample.left) > trialShare*gained)
+		renew = renew || (took >= sampleTime && gained >= samplePieces*piece)
+	}
+	for _, h := range inUse {
+		if renew && h.sampled() >= leastSample {
 			h.sample.began, h.sample.bytes, h.sample.renewed = h.top.Reported, 0, true
 		}
 	}
 }
 
-// count adds what a member has gained since the last call, and returns how many bytes it lacks.
-func (s *sample) count(top *place, files []*availability.File) (left int64) {
+// sampled returns how long the sample of a holder that is in use has lasted.
+func (h *holder) sampled() time.Duration {
+	if h.sample.began.IsZero() {
+		return 0
+	}
+	return h.top.Reported.Sub(h.sample.began)
+}
+
+// sampledPace returns a lower bound of the pace in that sample, which may have begun just before the end of a piece.
+func (h *holder) sampledPace(piece float64) float64 {
+	return max(float64(h.sample.bytes)-piece, 1) / max(h.sampled(), leastSample).Seconds()
+}
+
+// count adds what a member has gained since the last call.
+func (s *sample) count(top *place, files []*availability.File) {
 	held, gained := make(map[*availability.File]int64, len(files)), int64(0)
+	s.left = 0
 	for _, f := range files {
 		if h := top.Holding(f.Key); h != nil {
 			held[f] = f.Bytes(h.Held())
 		}
-		gained, left = gained+max(held[f]-s.held[f], 0), left+f.Key.Size-held[f]
+		if s.left += f.Key.Size - held[f]; s.held != nil {
+			gained += max(held[f]-s.held[f], 0)
+		}
 	}
-	if s.began.IsZero() && s.held != nil && gained > 0 {
-		s.began = top.Reported
-	} else if !s.began.IsZero() {
+	if s.held, s.all = held, s.all+gained; !s.began.IsZero() {
 		s.bytes += gained
+	} else if gained > 0 {
+		s.began = top.Reported
 	}
-	if s.held != nil {
-		s.all += gained
-	}
-	s.held = held
-	return left
 }
 
-// expectedOf returns the pace that a holder must keep. Rivals that are in use say most about that, since a pause slows them too.
-func (b *broadcast) expectedOf(h *holder) float64 {
+// expectedOf returns the pace that a holder must keep. Rivals that are at work say most about that.
+func (b *broadcast) expectedOf(h *holder, piece float64) float64 {
 	var now, earlier float64
 	for _, rival := range b.holders {
-		if rival != h && rival.top != nil {
-			now = max(now, rival.pace)
-		} else if rival != h && rival.silent.IsZero() {
+		switch {
+		case rival == h, !rival.silent.IsZero():
+		case rival.top != nil && rival.sample.left > 0 && !rival.sample.began.IsZero():
+			now = max(now, rival.sampledPace(piece))
+		default:
 			earlier = max(earlier, rival.pace)
 		}
 	}

@@ -4,20 +4,25 @@
 // links only once neighbours hold different pieces, and that backlog is still there at the end. In the trees (trees.go) each
 // machine and each rack receives one copy and sends at most one, and the last machine is only a few pieces behind the first.
 //
-// A plan takes in machines that ask near its start, and replaces one that has stopped (broadcast.go). At any other trouble it ends for
-// good, and the mesh, whose links have stayed open, does the rest. So a plan can cost time, but decides nothing else.
-// journal/planned-trees.md has the measurements.
+// A plan takes in machines that ask near its start, and replaces one that has stopped (broadcast.go). One that lags or asks late goes
+// to the edge of the trees (edge.go), and a holder that is slow, busy or lost gives way to another (holders.go). If too many lag or
+// ask late, the plan ends for good, and the mesh, whose links have stayed open, does the rest. So a plan can cost time, but decides
+// nothing else. journal/planned-trees.md and journal/the-edge-of-a-plan.md have the measurements.
 //
 // The package does no I/O and reads no clock.
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
+
+// graveShare is the share of its parent's intake under which a link is worth ending an earlier coordinator's plan for.
+const graveShare = 0.7
 
 // Planner has the broadcasts of one site.
 type Planner struct {
@@ -70,20 +75,47 @@ func (p *Planner) Running(release uint64) bool {
 	return p.byRelease[release] != nil && p.byRelease[release].phase == running
 }
 
-// Failing takes a member's complaint. If an earlier coordinator made the plan, the member is told that it has ended.
+// Failing takes a member's complaint.
 func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire.PlanFailing) {
-	switch b := p.byRelease[complaint.Release]; {
-	case b == nil || b.phase != running || b.places[m] == nil:
-		p.send(m.Addr, &wire.Plan{Release: complaint.Release})
-	case complaint.Trouble == wire.Lagging && b.places[m].atEdge():
-	case complaint.Trouble == wire.Lagging && !complaint.Laggard.IsValid():
-		b.end("a machine's stripe stopped or lagged for long, or the machine was paused", m.Addr)
-	case complaint.Trouble == wire.Lagging:
-		b.judgeLag(now, b.places[m], complaint)
+	b := p.byRelease[complaint.Release]
+	if b == nil || b.phase != running || b.places[m] == nil {
+		p.disown(m, complaint)
+		return
+	}
+	switch own := b.places[m]; {
+	case complaint.Trouble == wire.StripeStopped:
+		b.suspect(now, slices.Concat(own.ancestors(0), own.ancestors(1)))
 	case complaint.Trouble == wire.SlowSource && !b.probed:
 		b.port = max(b.port, float64(complaint.Rate))
+	case complaint.Trouble != wire.Lagging, own.atEdge():
+	case complaint.Laggard.IsValid():
+		b.judgeLag(now, own, complaint)
+	default:
+		b.end("a machine's stripe stopped for long, or the machine was paused", m.Addr)
+	}
+}
+
+// disown answers a complaint of a plan that has ended, or that an earlier coordinator made. Nobody can mend that plan, so a member
+// whose stripe has stopped leaves it. Those below a slow link do not know that they wait for it, so then all do.
+func (p *Planner) disown(m *availability.Member, complaint *wire.PlanFailing) {
+	ended := &wire.Plan{Release: complaint.Release}
+	switch {
 	case complaint.Trouble == wire.StripeStopped:
-		b.suspect(now, slices.Concat(b.places[m].ancestors(0), b.places[m].ancestors(1)))
+		p.send(m.Addr, ended)
+	case complaint.Laggard.IsValid() && float64(complaint.Rate) < graveShare*float64(complaint.Intake) && p.byRelease[complaint.Release].unplanned():
+		var lead *availability.File // which most wait for
+		for h := range m.Holdings() {
+			if f := h.File(); h.Wants() && h.Want.Release == complaint.Release &&
+				(lead == nil || cmp.Or(cmp.Compare(len(f.Tally().Wanters), len(lead.Tally().Wanters)), f.Key.Compare(lead.Key)) > 0) {
+				lead = f
+			}
+		}
+		if lead == nil {
+			return
+		}
+		for _, h := range lead.Tally().Wanters {
+			p.send(h.Member.Addr, ended)
+		}
 	}
 }
 

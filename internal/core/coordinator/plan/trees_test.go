@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -11,21 +13,25 @@ import (
 
 type machine struct{ rack, place int }
 
-var holder = machine{0, -1}
+var source = machine{0, -1}
 
-func arranged(local bool, sizes []int) map[machine][wire.Stripes]machine {
+func machines(sizes []int) [][]machine {
 	racks := make([][]machine, len(sizes))
 	for rack, size := range sizes {
 		for place := range size {
 			racks[rack] = append(racks[rack], machine{rack, place})
 		}
 	}
-	parents := map[machine][wire.Stripes]machine{}
+	return racks
+}
+
+func arranged(local bool, sizes []int) map[machine][wire.Stripes]machine {
+	racks, parents := machines(sizes), map[machine][wire.Stripes]machine{}
 	var own []machine
 	if local {
 		own, racks = racks[0], racks[1:]
 	}
-	arrange(holder, own, racks, nil, func(m machine, stripe int, parent machine) {
+	arrange(source, own, racks, nil, func(m machine, stripe int, parent machine) {
 		both := parents[m]
 		both[stripe] = parent
 		parents[m] = both
@@ -46,7 +52,7 @@ func TestEveryMachineAndRackTakesOneCopyAndSendsAtMostOne(t *testing.T) {
 						in[rack]++
 						out[parent.rack]++
 					}
-					for depth := 1; parent != holder; depth, parent = depth+1, parents[parent][stripe] {
+					for depth := 1; parent != source; depth, parent = depth+1, parents[parent][stripe] {
 						if depth > deepest {
 							t.Fatalf("machine %d of rack %d is over %d hops from the holder", place, rack, deepest)
 						}
@@ -63,6 +69,28 @@ func TestEveryMachineAndRackTakesOneCopyAndSendsAtMostOne(t *testing.T) {
 			if want := min(rack, 1) * wire.Stripes; in[rack] != want || out[rack] > wire.Stripes {
 				t.Errorf("%d stripes enter rack %d, and %d leave it", in[rack], rack, out[rack])
 			}
+		}
+	})
+}
+
+func TestTheSpareCopyIsInTheTailAndOverloadsNobody(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sizes := rapid.SliceOfN(rapid.IntRange(1, 12), 2, 12).Draw(t, "racks")
+		sizes[0] = rapid.IntRange(0, 12).Draw(t, "the holder's mates")
+		racks, tail := machines(sizes), len(sizes)-1
+		sent, out := map[machine]int{}, make([]int, len(sizes))
+		spare := arrange(source, racks[0], racks[1:tail], racks[tail], func(m machine, _ int, parent machine) {
+			if sent[parent]++; parent.rack != m.rack {
+				out[parent.rack]++
+			}
+		})
+		for _, m := range spare {
+			if sent[m]++; m.rack != tail {
+				t.Errorf("%v has room, and is not in the tail", m)
+			}
+		}
+		if most := slices.Max(slices.Collect(maps.Values(sent))); most > wire.Stripes || slices.Max(out) > wire.Stripes || out[tail] > 0 {
+			t.Errorf("a machine sends %d stripes, and the racks send out %v", most, out)
 		}
 	})
 }
