@@ -20,7 +20,8 @@ func wantPlanToLast(t *testing.T, s Scenario, ratio float64) {
 	var trace strings.Builder
 	f := Measure(s, &trace)
 	if _, cause, ended := strings.Cut(trace.String(), "ends a plan: "); ended {
-		t.Errorf("the plan ended: %s", cause[:strings.Index(cause, "\n")])
+		cause, _, _ = strings.Cut(cause, "\n")
+		t.Errorf("the plan ended: %s", cause)
 	}
 	if f.Err != nil || f.Worst().Ratio() > ratio || f.RackCopies > 1.1 {
 		t.Errorf("the worst wait is %.2f times its floor, for %.2f copies into a rack; error: %v", f.Worst().Ratio(), f.RackCopies, f.Err)

@@ -55,7 +55,7 @@ func (w *world) observe(l *link, m wire.Message) {
 	case *wire.Pause:
 		w.say(from, "pauses release %d at %s for %v", m.Release, to, m.For)
 	case *wire.PlanFailing:
-		w.say(from, "says that its plan is failing; trouble %d", m.Trouble)
+		w.say(from, "says that its plan is failing; trouble %d, laggard %s, rate %d", m.Trouble, w.nameOf(m.Laggard), m.Rate)
 	case *wire.Notice:
 		w.say(from, "tells %s of %s: %q", to, fileName(m.Key), m.Waiting)
 	case *wire.Heartbeat:

@@ -45,6 +45,11 @@ func (s *Swarm) setFeeders(release *release, addrs []wire.Addr) {
 	}
 }
 
+// downloads reports whether a neighbour is still waiting for any file. If not, its children are nearly done too.
+func (n *neighbour) downloads() bool {
+	return slices.ContainsFunc(n.views, func(v *view) bool { return v.wants })
+}
+
 // askFeeders requests pieces of the feeders in turn, until each has enough work or is too far ahead of the others.
 func (s *Swarm) askFeeders(r *route) {
 	for asked := true; asked; {
@@ -59,7 +64,7 @@ func (s *Swarm) askFeeders(r *route) {
 		}
 		for i, n := range links {
 			f := &r.feeders[i]
-			if n == nil || f.asked >= least+max(feederLead, least/feederLeadShare) || !n.needsWork(1) {
+			if n == nil || !n.needsWork(1) || (f.asked >= least+max(feederLead, least/feederLeadShare) && n.downloads()) {
 				continue
 			}
 			if v, piece := s.picker.pickOlder(r, n, allStripes); v != nil {

@@ -120,12 +120,12 @@ func (s *Swarm) connectRelease(release *release, peer wire.Addr) {
 	}
 }
 
-// cancelStripe withdraws the requests to a stripe's parent. The piece that is on its way may come, unless it is slow: it is
-// being relayed, and would hold up all that follows it on the links below.
+// cancelStripe withdraws the requests to a stripe's parent. Only at the start may the piece that is on its way come. Later the
+// parent is probably being left for its slowness, and a piece that is being relayed holds up all that follows it on the links below.
 func (s *Swarm) cancelStripe(r *route, stripe int) {
 	for _, n := range s.neighbours {
 		for i, q := range n.requests {
-			coming := i == 0 && !q.ahead && r.watch.since.IsZero() && r.watch.stripes[stripe].supply.count < gapSamples/4
+			coming := i == 0 && !q.ahead && r.watch.starting(s.now, stripe)
 			if q.route == r && wire.StripeOf(q.piece) == stripe && !q.cancelled && !coming {
 				s.withdraw(n, q)
 			}
@@ -402,8 +402,8 @@ func (s *Swarm) reviewRoutes() {
 	}
 }
 
-// reviewRoute tells the coordinator of a machine that has stopped or lags. If that brings no cure, the node leaves the plan, which
-// ends it for all.
+// reviewRoute tells the coordinator of a stripe that has stopped, and of an idle port. If a stop is not mended, the node leaves
+// the plan, which ends it for all.
 func (s *Swarm) reviewRoute(release *release) {
 	r := release.route
 	if s.now.Sub(release.pausedUntil) < leastPatience { // The others' pauses end a little sooner or later.

@@ -44,9 +44,11 @@ type stripeWatch struct {
 	// flowing is set once that parent has shown a steady supply. Until then it may itself be waiting for the first piece.
 	flowing bool
 	depth   int
-	// arrivals is the time between the stripe's pieces, and supply what its parents have announced.
+	// arrivals is the time between the stripe's pieces.
 	arrivals meanGap
-	supply   tally
+	// announcements counts the pieces that its parents have announced, and length is that of the last.
+	announcements int
+	length        int64
 	// open counts the requests to parents, and asked is when the first of them was made.
 	open  int
 	asked time.Time
@@ -65,25 +67,22 @@ func (m *meanGap) add(gap time.Duration) {
 	m.mean += (gap - m.mean) / time.Duration(m.samples)
 }
 
-// tally counts a stripe's announcements.
-type tally struct {
-	count int
-	bytes int64
-}
-
-// piece returns the mean size of the pieces.
-func (t tally) piece() float64 { return float64(t.bytes) / float64(max(t.count, 1)) }
-
 // announced is called when a parent announces a piece.
 func (w *routeWatch) announced(piece int, bytes int64) {
-	t := &w.stripes[wire.StripeOf(piece)].supply
-	t.count, t.bytes = t.count+1, t.bytes+bytes
+	s := &w.stripes[wire.StripeOf(piece)]
+	s.announcements, s.length = s.announcements+1, bytes
+}
+
+// starting reports whether a stripe has just begun, and shows no trouble. Newcomers then change its parent often.
+func (w *routeWatch) starting(now time.Time, stripe int) bool {
+	s := &w.stripes[stripe]
+	return w.since.IsZero() && s.announcements < patientPieces && now.Sub(s.moved) < lagTime
 }
 
 // restart is called when a stripe gets a new parent.
 func (w *routeWatch) restart(now time.Time, stripe, depth int) {
 	s := &w.stripes[stripe]
-	*s = stripeWatch{moved: now, depth: depth, arrivals: s.arrivals, supply: s.supply, open: s.open}
+	*s = stripeWatch{moved: now, depth: depth, arrivals: s.arrivals, announcements: s.announcements, open: s.open}
 	w.since = time.Time{}
 }
 
@@ -106,7 +105,7 @@ func (w *routeWatch) arrived(now time.Time, piece int, announced time.Time, stea
 	} else if s.flowing {
 		s.arrivals.add(min(gap, patientPieces*w.gap())) // One stop must not pass for a slow link.
 	}
-	if s.took = 0; !announced.IsZero() && s.open == 0 && !s.asked.IsZero() {
+	if s.took = 0; !announced.IsZero() && s.open == 0 && s.length >= smallTransfer {
 		s.took = now.Sub(s.asked)
 	}
 	s.moved, s.flowing = now, s.flowing || steady
@@ -167,7 +166,7 @@ func (w *routeWatch) spareRate(now time.Time, stripes stripeSet) float64 {
 		s := &w.stripes[stripe]
 		if took := s.took; stripes.has(stripe) && took > 0 && s.open == 0 && now.Sub(s.moved) > (idleFactor-1)*took {
 			s.took = 0
-			return s.supply.piece() / took.Seconds()
+			return float64(s.length) / took.Seconds()
 		}
 	}
 	return 0

@@ -293,11 +293,13 @@ func (b *broadcast) rearrange(now time.Time) {
 			probes = append(probes, members[1+i])
 		}
 	}
-	for _, r := range b.racks {
-		r.assignFeeders()
-	}
 	for _, p := range b.members() {
-		next := assignment{parents: [...]wire.Addr{p.parents[0].Addr, p.parents[1].Addr}, edge: p.atEdge(), feeders: p.feeders()}
+		next, feeders := assignment{edge: p.atEdge()}, p.feeders()
+		copy(p.parents[:], feeders)
+		for i, feeder := range feeders {
+			next.feeders[i] = feeder.Addr
+		}
+		next.parents = [...]wire.Addr{p.parents[0].Addr, p.parents[1].Addr}
 		if slices.Contains(probes, p) {
 			next.probes = allStripes &^ p.children
 		}

@@ -25,7 +25,7 @@ const (
 	stragglerShare  = 4
 	stragglerPieces = 16
 	// The mesh takes about meshLoss times the square root of the number of pieces longer than the trees do, counted in pieces.
-	meshLoss = 2.2
+	meshLoss = 1.7
 	// leastFeeders is how many members of a rack must pass pieces on for each one that they feed.
 	leastFeeders = 3
 )
@@ -170,13 +170,15 @@ func (b *broadcast) unseatSurplus() {
 	}
 }
 
-// burden returns how much more than one copy the rack's busiest feeder sends.
+// feedersEach returns how many feeders each of the rack's fed members has, if there are any. No member feeds two.
+func (r *rack) feedersEach() int { return min(len(r.places)/len(r.fed), wire.MaxFeeders) }
+
+// burden returns how much more than one copy the rack's feeders send.
 func (r *rack) burden() float64 {
 	if len(r.fed) == 0 {
 		return 0
 	}
-	each := max(min(len(r.places), wire.MaxFeeders), 1)
-	return float64((len(r.fed)*each+len(r.places)-1)/max(len(r.places), 1)) / float64(each)
+	return 1 / float64(max(r.feedersEach(), 1))
 }
 
 // overfed reports whether a rack has too many members to feed.
@@ -185,26 +187,16 @@ func (b *broadcast) overfed(r *rack) bool {
 		return false
 	}
 	pieces, _ := b.pieces(r.fed[0])
-	return leastFeeders*len(r.fed) > len(r.places) || r.burden() > meshLoss/math.Sqrt(float64(pieces))
+	return r.feedersEach() < leastFeeders || r.burden() > meshLoss/math.Sqrt(float64(pieces))
 }
 
-// feeder returns one of the feeders of the rack's fed member with some number. The members take turns, from the bottom of the trees.
-func (r *rack) feeder(fed, number int) *place {
-	return r.places[len(r.places)-1-(fed*wire.MaxFeeders+number)%len(r.places)]
-}
-
-// assignFeeders makes the first feeders of each fed member its parents.
-func (r *rack) assignFeeders() {
-	for i, p := range r.fed {
-		p.parents = [...]*place{r.feeder(i, 0), r.feeder(i, 1)}
+// feeders returns the members that feed this one. They come from the bottom of the trees.
+func (p *place) feeders() []*place {
+	r := p.rack
+	i := slices.Index(r.fed, p)
+	if i < 0 {
+		return nil
 	}
-}
-
-func (p *place) feeders() (addrs [wire.MaxFeeders]wire.Addr) {
-	if i := slices.Index(p.rack.fed, p); i >= 0 {
-		for number := range min(len(p.rack.places), wire.MaxFeeders) {
-			addrs[number] = p.rack.feeder(i, number).Addr
-		}
-	}
-	return addrs
+	end := len(r.places) - i*r.feedersEach()
+	return r.places[end-r.feedersEach() : end]
 }
