@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -45,26 +46,22 @@ func (s *Swarm) setFeeders(release *release, addrs []wire.Addr) {
 	}
 }
 
-// downloads reports whether a neighbour is still waiting for any file. If not, its children are nearly done too.
-func (n *neighbour) downloads() bool {
-	return slices.ContainsFunc(n.views, func(v *view) bool { return v.wants })
-}
-
-// askFeeders requests pieces of the feeders in turn, until each has enough work or is too far ahead of the others.
+// askFeeders requests pieces of the feeders in turn, until each has enough work or is too far ahead of an idle one. One that is at
+// work holds nobody back, since TCP may give its connection next to nothing.
 func (s *Swarm) askFeeders(r *route) {
 	for asked := true; asked; {
 		asked = false
-		links, least := make([]*neighbour, len(r.feeders)), -1
+		links, most := make([]*neighbour, len(r.feeders)), math.MaxInt
 		for i, f := range r.feeders {
 			if n := s.neighbourAt(f.addr, s.Site); n != nil && s.healthy(n) {
-				if links[i] = n; least < 0 || f.asked < least {
-					least = f.asked
+				if links[i] = n; len(n.requests) == 0 {
+					most = min(most, f.asked+max(feederLead, f.asked/feederLeadShare))
 				}
 			}
 		}
 		for i, n := range links {
 			f := &r.feeders[i]
-			if n == nil || !n.needsWork(1) || (f.asked >= least+max(feederLead, least/feederLeadShare) && n.downloads()) {
+			if n == nil || f.asked >= most || !n.needsWork(1) {
 				continue
 			}
 			if v, piece := s.picker.pickOlder(r, n, allStripes); v != nil {
