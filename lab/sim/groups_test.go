@@ -32,3 +32,15 @@ func TestASmallReleaseTakesUnderTwoSecondsMoreBesideALargeOneInTheMesh(t *testin
 		wantTarget(t, Workload{Scenario: lateSmall(1, askers[0], askers[1]), Target: Target{Ratio: 1.15, Slack: 2 * time.Second}})
 	}
 }
+
+func TestASmallReleaseWhoseAskerIsSlowLeavesTheRestOfTheHoldersPortToALargeOne(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 5 * time.Second} {
+		s := groups(1, 1, 16*MiB, group{3, 8}, group{1, 1})
+		s.Sites[0].Ports = map[int]int64{3: MiB}
+		s.Pulls[3].At += delay
+		if f := Measure(s, nil); f.Err != nil || f.Longest > 23*time.Second {
+			t.Errorf("the holder sent 18 s of data in %v; error: %v", f.Longest, f.Err)
+		}
+	}
+}

@@ -135,6 +135,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.planner = plan.New(c.send, cfg.PlanEnded)
 	c.sharer = share.New(c.send, c.planner.Running)
+	c.planner.MayUse = c.sharer.MayPlan
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
 	c.lookups.SetRegrouping(c.regrouping(now))

@@ -23,10 +23,6 @@ const (
 	// A lot is ahead once it has had leadPieces more than its share. It can make up for at most owedPieces.
 	leadPieces = 2
 	owedPieces = 32
-	// fullShare is the share of the port's best rate at which it counts as full.
-	fullShare = 0.9
-	// spareStep is the share of the slots that is opened, or closed again, at each tick.
-	spareStep = 1.0 / 12
 	// takeOverAfter is how long the holder waits, once it has sent its part, before it turns to what is left of the others'.
 	takeOverAfter = time.Second
 )
@@ -64,19 +60,16 @@ type allotment struct {
 	byFile map[wire.Fingerprint]*lot
 	// claims are the lots that neighbours can be sent unsent pieces of, as of the last call of rank. Last is the one that is furthest
 	// behind, of those that a neighbour is taking or waiting for.
-	claims map[*neighbour]*lot
-	last   *lot
-	// rate is the mean of what the port has lately sent, and best the highest such mean.
-	rate, best float64
-	// spare is how many slots more than their own those that must wait may have, because the port has not been full.
-	spare float64
+	claims   map[*neighbour]*lot
+	last     *lot
+	headroom headroom
 }
 
 // Allot takes the node's parts of the lots.
 func (s *Swarm) Allot(m *wire.Allot) {
 	a := s.lots
 	if len(a.lots) == 0 {
-		a.rate, a.best, a.spare = 0, 0, 0
+		a.headroom.restart(s.now)
 	}
 	before, start := a.lots, 0.0
 	if a.last != nil {
@@ -94,14 +87,21 @@ func (s *Swarm) Allot(m *wire.Allot) {
 			a.byFile[fingerprint] = l
 		}
 	}
-	a.review(s.order)
+	a.update(s.order)
 }
 
 // review is called at each tick.
 func (a *allotment) review(files []*file) {
-	if a.byFile == nil {
-		return
+	if a.up.latest >= 0 && !math.IsInf(a.up.latest, 0) { // Two ticks may have the same time.
+		a.headroom.measure(a.now, a.up.latest, a.slots.allSlots())
 	}
+	if a.byFile != nil {
+		a.update(files)
+	}
+}
+
+// update brings the files and the claims into line with the lots.
+func (a *allotment) update(files []*file) {
 	if a.now.After(a.until) || len(a.lots) == 0 {
 		a.lots, a.byFile, a.claims, a.last = nil, nil, nil, nil
 	}
@@ -165,18 +165,6 @@ func (l *lot) pattern(f *file) (pieces uint64) {
 		}
 	}
 	return pieces
-}
-
-// measure takes the rate of the last tick.
-func (a *allotment) measure() {
-	const smoothing, fading = 4, 0.998
-	a.rate += (a.up.latest - a.rate) / smoothing
-	a.best = max(a.best*fading, a.rate)
-	if full, step := fullShare*a.best, spareStep*a.slots.allSlots(); a.rate >= full {
-		a.spare = max(a.spare-step, 0)
-	} else if a.up.latest < full {
-		a.spare = min(a.spare+step, a.slots.allSlots())
-	}
 }
 
 func (l *lot) before(other *lot) bool {
@@ -243,8 +231,10 @@ func (a *allotment) holdsUpload(n *neighbour) bool {
 	if a.last == nil || (claims && l == nil) {
 		return false
 	}
-	free, ahead := a.spare, claims && l.Urgent == a.last.Urgent
-	if ahead {
+	free, ahead := a.headroom.slots, claims && l.Urgent == a.last.Urgent
+	if !claims { // Others can supply it, so the port must have been far from full.
+		free -= a.slots.allSlots() / 2
+	} else if ahead {
 		lead, piece := l.clock-a.last.clock, max(l.piece, a.last.piece)
 		if lead <= leadPieces*piece {
 			return false

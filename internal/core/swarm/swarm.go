@@ -267,7 +267,6 @@ func (s *Swarm) Tick() {
 	s.reviewOwnership()
 	s.shareVerdict()
 	s.slots.updateSlots(s.order)
-	s.lots.measure()
 	s.lots.review(s.order)
 	s.sharing.reviewUplink()
 	s.rack.reviewOutlet()

@@ -44,8 +44,9 @@ type history struct {
 	// lefts are those of the sample at the last review, and gained is how many bytes an asker has received, on average.
 	lefts  map[*availability.Member]int64
 	gained float64
-	// pace is how many bytes a second an asker receives while the release is not paused.
-	pace float64
+	// pace is how many bytes a second an asker receives while the release is not paused, and paced for how long that has been measured.
+	pace  float64
+	paced time.Duration
 	// pausedUntil is when its last pause ends, and stopped is for how long all its askers have been paused for the sake of a few.
 	pausedUntil time.Time
 	stopped     time.Duration
@@ -101,8 +102,9 @@ func (d *demand) observe(now time.Time) {
 		d.left += lefts[m] / int64(len(sample))
 		gained += float64(max(d.lefts[m]-lefts[m], 0)) / float64(len(sample))
 	}
-	if took := now.Sub(d.observed); took > 0 && now.Sub(d.pausedUntil) > paceTime {
-		d.pace += (gained/took.Seconds() - d.pace) * min(took.Seconds()/min(now.Sub(d.began), paceTime).Seconds(), 1)
+	if took := now.Sub(d.observed); took > 0 && d.gained > 0 && now.Sub(d.pausedUntil) > paceTime {
+		d.paced += took
+		d.pace += (gained/took.Seconds() - d.pace) * min(took.Seconds()/min(d.paced, paceTime).Seconds(), 1)
 	}
 	d.size, d.lefts, d.gained, d.observed = max(d.size, size), lefts, d.gained+gained, now
 }

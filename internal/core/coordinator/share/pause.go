@@ -18,6 +18,8 @@ const (
 	// The short release may fall behind leastPace of the long one's by graceTime, in which it starts, and its last pieces spread.
 	leastPace = 0.5
 	graceTime = 1500 * time.Millisecond
+	// Members are paused for term at a time, so that no pause outlives a lost message or coordinator.
+	term = 1500 * time.Millisecond
 	// After a pause, a release runs for at least one part in restShare of that time, so that none stops.
 	restShare = 9
 	// A release stops for the sake of a few of its askers for one part in stopShare of its time, at most.
@@ -39,6 +41,8 @@ type pause struct {
 	// until is when it ends at the latest, and lapses when it does unless the short release gains more than it had at the last review.
 	began, until, lapses time.Time
 	gained               float64
+	// renewed is when all the members were last told.
+	renewed time.Time
 }
 
 // reviewPauses ends the pauses that are of no more use, and begins those that are due. The demands are in order of size.
@@ -93,7 +97,7 @@ func (d *demand) wantedBy(members []*availability.Member) bool {
 
 // considerPause pauses the members that use a link for both releases.
 func (s *Sharer) considerPause(now time.Time, long, short *demand) {
-	if long.pace == 0 || float64(short.left) < long.pace*leastPause.Seconds() {
+	if long.pace == 0 || long.paced < paceTime/2 || float64(short.left) < long.pace*leastPause.Seconds() {
 		return
 	}
 	tried := now.Sub(short.began)
@@ -130,7 +134,7 @@ func (s *Sharer) prolong(now time.Time, p *pause, long, short *demand) {
 	}
 }
 
-// widen tells some members of a pause, unless they know of it.
+// widen adds some members to a pause, and tells those that are new. Now and then it tells them all.
 func (s *Sharer) widen(now time.Time, p *pause, long *demand, members []*availability.Member) {
 	if p.all {
 		members = append(members, long.askers(math.MaxInt)...)
@@ -139,11 +143,17 @@ func (s *Sharer) widen(now time.Time, p *pause, long *demand, members []*availab
 	for _, m := range p.members {
 		told[m] = true
 	}
+	untold := len(p.members)
 	for _, m := range members {
 		if !told[m] {
 			told[m], p.members = true, append(p.members, m)
-			s.send(m.Addr, &wire.Pause{Release: p.long, For: p.until.Sub(now), All: p.all})
 		}
+	}
+	if now.Sub(p.renewed) >= term/3 {
+		untold, p.renewed = 0, now
+	}
+	for _, m := range p.members[untold:] {
+		s.send(m.Addr, &wire.Pause{Release: p.long, For: min(p.until.Sub(now), term), All: p.all})
 	}
 }
 

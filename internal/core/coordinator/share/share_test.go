@@ -183,6 +183,9 @@ func TestAPauseLastsForAsLongAsTheShortReleaseMakesUseOfIt(t *testing.T) {
 			if s.tick(); s.now.Before(s.paused[wiretest.Addr(asker)]) {
 				paused += tick
 			}
+			if left := s.paused[wiretest.Addr(asker)].Sub(s.now); left > 2*time.Second {
+				t.Fatalf("%s: the pause would outlive its coordinator by %v", name, left)
+			}
 		}
 		s.tracker.Update(s.member(asker), wire.Holding{Key: s.keys[2], State: wire.Sealed})
 		if s.tick(); paused < c.least || paused > c.most || s.now.Before(s.paused[wiretest.Addr(asker)]) {
