@@ -46,6 +46,16 @@ func (n *Node) OpenRelease(ctx context.Context, r files.Request) (*files.Release
 	return n.files.Open(ctx, r)
 }
 
+// SpareStep is [files.Service.Spare].
+func (n *Node) SpareStep(ctx context.Context, listing source.Listing, entries []source.Entry) *files.Step {
+	return n.files.Spare(ctx, listing, entries)
+}
+
+// ResolveRetired is [names.Service.ResolveRetired].
+func (n *Node) ResolveRetired(ctx context.Context, target source.Target, waiting func(reason string)) (source.Listing, error) {
+	return n.names.ResolveRetired(ctx, target, waiting)
+}
+
 // Lend is [files.Service.Lend].
 func (n *Node) Lend(ctx context.Context, r files.Request, e source.Entry, use func(context.Context, *files.File)) error {
 	return n.files.Lend(ctx, r, e, use)

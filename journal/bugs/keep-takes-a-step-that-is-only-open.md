@@ -1,13 +1,25 @@
-# `--keep` takes a step that is only open
+# `--keep` took a step that was only open
 
-Found by: an independent test. It is still open.
+Found by: an independent test.
 
 2027-01-10
 
-A worker opened a step, read its `config.json`, and built its model for 8 s, while the trainer published two more steps with `--keep 2`. The keepers removed the step, and the load raised code 5 at its timeout.
+**How it showed.** A worker opened a step, read its `config.json`, and built its model for 8 s, while the trainer published two more steps with `--keep 2`. The keepers removed the step, and the load raised code 5 at its timeout.
 
-**Cause.** `holding.Uses` names only files that have been read, and `copies.isFetched` ignores those that a live step also has. Before the first request, the daemon has no stream at all.
+**Cause.** `holding.Uses` named only files that had been read, and `copies.isFetched` ignores those that a live step also has. Before the first request, the daemon had no stream at all.
 
-**No fix has been tried.** A stream could report its whole release from `open` on.
+**Fix.** The command names the step's files to the daemon before it tells the program that the release is open. The daemon finds their holders in the background, and reports the files as it does any in use (`files.Step`).
+That replaces the list of files that had been read. The command now notices a restart of its daemon while it waits for the first request, and names the files to the next daemon.
 
-**Test.** `TestARetiredStepStaysForAWorkerThatHasOnlyOpenedIt`, which is expected to fail. It covers a worker that has read nothing.
+| Option | Verdict |
+|---|---|
+| Report the release's sum to its keepers | Exact, and one lookup. But every worker of every site would keep links to two machines. The holders that the coordinator names are those that the stream would read from anyway. |
+| Let `open` wait until the holders have answered | A paused holder would delay every `open`, and a step could still be retired between the lookup and the answer. |
+
+**The same mistake elsewhere.** Python closed its stream when a pass was cut short, and closed an old stream before it had opened the next. It now starts a replacement at once in the first case, and closes the old one last in the second.
+
+**What is left.** A step that is retired in the few milliseconds between its lookup and the report fails loudly. A release that reads nothing for ten minutes stops counting, so that a forgotten one holds no room for good.
+
+**Cost.** One more question to the coordinator for each file of a published release, up to 1,024, off the path of the load. An early `break` starts one more process.
+
+**Test.** `TestARetiredStepStaysForAsLongAsItIsOpen`.

@@ -1,8 +1,9 @@
 """Loading a release's tensors as they arrive."""
 
 import glob
+import sys
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from types import TracebackType
 from typing import Any, Literal
@@ -51,6 +52,7 @@ class Release:
         self._target, self._timeout = target, timeout
         self._options = flags(filter.include, filter.exclude)
         stream = Stream([*self._options, "--", target], timeout)
+        stream.await_release()
         self._idle: list[Stream] = [stream]
         self._busy: list[Stream] = []
         self._closed = False
@@ -213,19 +215,35 @@ class Release:
                 if finished:
                     self._idle.append(stream)
                 else:
-                    stream.close()
+                    self._abandon(stream)
+
+    def _abandon(self, stream: Stream) -> None:
+        """Close a stream. A published step is spared only while some stream has it."""
+        stream.close()
+        needs_one = self.tag and not self._idle and not self._busy and not self._closed
+        if needs_one and stream.is_own() and not sys.is_finalizing():
+            with suppress(OSError):  # The next pass tries again.
+                self._idle.append(self._start_stream())
+            if self._closed:  # Another thread has done that meanwhile.
+                self.close()
+
+    def _start_stream(self) -> Stream:
+        pin = [f"--commit={self.version}"] if self.version else []
+        return Stream([*self._options, *pin, "--", self._target], self._timeout)
 
     def _take_stream(self) -> Stream:
         if self._closed:
             raise ValueError("the release is closed")
-        while self._idle:
-            stream = self._idle.pop()
-            if stream.is_own() and stream.memory.is_unused():
-                return stream
-            stream.close()
-        pin = [f"--commit={self.version}"] if self.version else []
-        stream = Stream([*self._options, *pin, "--", self._target], self._timeout)
-        if stream.release["sum"] != self._sum:
+        with ExitStack() as replaced:  # Those hold the step until the new one does.
+            while self._idle:
+                stream = self._idle.pop()
+                if stream.is_own() and stream.is_unused():
+                    break
+                replaced.callback(stream.close)
+            else:
+                stream = self._start_stream()
+            opened = stream.await_release()
+        if opened["sum"] != self._sum:
             stream.close()
             message = f"{self._target} has changed since it was opened; open it again"
             raise KettleError(CHANGED, message)

@@ -67,14 +67,19 @@ class _File:
 
 
 class Stream:
-    """One run of the command, with its memory. It serves one pass at a time."""
+    """One run of the command, with its memory. It serves one pass at a time.
+
+    The command opens the release by itself, and `await_release` waits for that.
+    """
+
+    release: Any = None
 
     def __init__(self, arguments: Sequence[str], timeout: float | None) -> None:
         self._timeout = timeout
         self._owner = os.getpid()
         self._unread = b""
         with ExitStack() as stack:
-            fd = _memory.create()
+            self._fd = fd = _memory.create()
             stack.callback(os.close, fd)
             self._command = stack.enter_context(
                 running(
@@ -83,11 +88,25 @@ class Stream:
             )
             self._replies = stack.enter_context(selectors.PollSelector())
             self._replies.register(self._command.stdout, selectors.EVENT_READ)
-            [self.release] = self.receive()
-            self.sizes: list[int] = [file["size"] for file in self.release["files"]]
-            self.memory = _memory.Memory(fd, sum(self.sizes) + SPARE_MEMORY)
-            stack.callback(self.memory.close)
             self._stack = stack.pop_all()
+
+    def await_release(self) -> Any:
+        """Return the command's description of the release, or close the stream."""
+        if self.release is None:
+            try:
+                [release] = self.receive()
+                self.sizes: list[int] = [file["size"] for file in release["files"]]
+                self.memory = _memory.Memory(self._fd, sum(self.sizes) + SPARE_MEMORY)
+                self._stack.callback(self.memory.close)
+                self.release = release
+            except BaseException:
+                self.close()
+                raise
+        return self.release
+
+    def is_unused(self) -> bool:
+        """Say whether the program has dropped all that the stream has given it."""
+        return self.release is None or self.memory.is_unused()
 
     def is_own(self) -> bool:
         """Say whether this process started the stream, and is no fork of that one."""

@@ -1,7 +1,6 @@
 package streams
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,55 +12,6 @@ import (
 	"github.com/kettle-swarm/kettle/tests/cluster"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
-
-// retire publishes two later steps with --keep 1. The step just before the newest is spared for a while anyway.
-func (s *site) retire(publisher *cluster.Node) {
-	next := s.TempDir()
-	for later := range 2 {
-		s.Must(os.WriteFile(filepath.Join(next, "model.safetensors"), tinyShard(later), 0o644))
-		s.on(publisher).Run(0, "kettle", "publish", next, fmt.Sprint("team/policy@later-", later), "--keep", "1")
-	}
-}
-
-func TestARetiredStepStaysForAWorkerThatHasOnlyOpenedIt(t *testing.T) {
-	s := newSite(t, 0, nil)
-	publisher := s.publish()
-	stored := func() []string { return append(s.stored(s.Nodes[0]), s.stored(s.Nodes[1])...) }
-	step := stored()
-	if len(step) == 0 {
-		t.Fatal("the keepers have no shard")
-	}
-	s.begin(s.joinAsWorker(), 1000, "--pause-when-open").step()
-	s.retire(publisher)
-	var bug error
-	for began := time.Now(); bug == nil && time.Since(began) < cluster.Patience; time.Sleep(50 * time.Millisecond) {
-		if !slices.ContainsFunc(stored(), func(path string) bool { return slices.Contains(step, path) }) {
-			bug = errors.New("both keepers have removed a step that a worker has open")
-		}
-	}
-	knownissue.Expect(t, bug)
-}
-
-func TestAStreamOfARetiredStepOutlastsItsDaemon(t *testing.T) {
-	s := newSite(t, 0, nil)
-	publisher := s.publish()
-	worker := s.joinAsWorker()
-	l := s.begin(worker, 1)
-	l.step()
-	s.retire(publisher)
-	worker.Stop()
-	worker.Boot()
-	s.Must(l.input.Close())
-	for l.await() {
-	}
-	var bug error
-	if err := l.cmd.Wait(); l.cmd.ProcessState.ExitCode() == 8 {
-		bug = errors.New("after a restart of its daemon, the load says that its step has been unpublished")
-	} else {
-		s.Must(err)
-	}
-	knownissue.Expect(t, bug)
-}
 
 func TestAPublishGetsTheRoomOfAStreamedCacheOrSaysWhoHasIt(t *testing.T) {
 	s := newSite(t, 0, nil)

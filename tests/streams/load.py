@@ -22,6 +22,8 @@ parser.add_argument("--layers", default="0:1000")
 parser.add_argument("--pause", type=int)
 parser.add_argument("--pause-when-open", action="store_true")
 parser.add_argument("--pause-in-select", action="store_true")
+parser.add_argument("--peek", action="store_true", help="break off a first pass")
+parser.add_argument("--again", action="store_true", help="read a file afterwards")
 parser.add_argument("--timeout", type=float, default=90)
 options = parser.parse_args()
 rank, ranks = map(int, options.rank.split("/"))
@@ -61,6 +63,8 @@ pause_in_select = options.pause_in_select
 try:
     pause(0)
     with kettle.open(options.target, timeout=options.timeout) as release:
+        if options.peek:
+            next(release.tensors())
         if options.pause_when_open:
             pause(0)
         for count, (name, array) in enumerate(release.tensors(select), 1):
@@ -68,6 +72,9 @@ try:
             kept += [(name, array, wanted[name])] * (count % 5 == 0)
             del wanted[name]
             pause(count)
+        if options.again:
+            last = max(release.files)
+            expect(release.read(last) == (options.folder / last).read_bytes(), last)
 except kettle.KettleError as error:
     sys.exit(error.code)
 expect(not wanted, str(list(wanted)))

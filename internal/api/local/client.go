@@ -26,6 +26,8 @@ type Client struct {
 	// Plan must be set by a command that repeats a call after ErrUnreachable, and stay the same for all its calls. They fill it in,
 	// and so take effect once.
 	Plan *plan.Plan
+	// Reopens is set by a stream that looks up a commit which it has opened before. That succeeds although --keep has retired the commit.
+	Reopens bool
 }
 
 // Reach returns nil if a node accepts connections. It does not wait for an answer.
@@ -118,7 +120,7 @@ func (c Client) Resolve(ctx context.Context, target source.Target, token string,
 // would mean another download, the node gives the same listing again.
 func (c Client) Resume(ctx context.Context, target source.Target, token string, begun source.Key, waiting func(reason string),
 ) (*Pull, error) {
-	call, err := c.start(ctx, request{Resolve: &resolveRequest{target, token, begun, true}})
+	call, err := c.start(ctx, request{Resolve: &resolveRequest{target, token, begun, true, c.Reopens}})
 	for err == nil {
 		var r reply
 		if r, _, err = call.next(); r.Resolved != nil {

@@ -85,5 +85,5 @@ func (x *exchange) dispatch(ctx context.Context, r request) error {
 	if err != nil {
 		return err
 	}
-	return x.send(reply{Resolved: &Resolved{listing, remembered}}, nil)
+	return x.send(reply{Resolved: &Resolved{Listing: listing, Remembered: remembered}}, nil)
 }

@@ -23,7 +23,7 @@
 //	    then want         → progress and sealed, until every file is sealed
 //	    or want and hold  → progress and placed, until every file is placed
 //	        then keep     → held
-//	    or want and stream, then the memory, then any steps → ready, done and checked
+//	    or perhaps spare, and then want and stream, then the memory, then any steps → ready, done and checked
 //	volumes               → volumes
 //	resolve order         → waiting…, listing
 //	order                 → jobStatus…
@@ -105,6 +105,7 @@ type request struct {
 	Stuck        bool               `json:"stuck,omitempty"`
 	ListOrders   bool               `json:"list_orders,omitempty"`
 	Fleet        *fleet.Request     `json:"fleet,omitempty"`
+	Spare        []int              `json:"spare,omitempty"`  // indexes into the listing: see Pull.Spare
 	Stream       *StreamRequest     `json:"stream,omitempty"` // The first comes with Want, and a message with a descriptor follows it.
 }
 
@@ -115,6 +116,8 @@ type resolveRequest struct {
 	Begun source.Key `json:"begun,omitzero"`
 	// FilesApart is set if the caller understands FilesLength.
 	FilesApart bool `json:"files_apart,omitempty"`
+	// Reopens is as in [Client].
+	Reopens bool `json:"reopens,omitempty"`
 }
 
 type addRequest struct {
@@ -163,6 +166,8 @@ type Resolved struct {
 	Listing source.Listing `json:"listing"`
 	// Remembered is set when the origin is down and the listing is an earlier one.
 	Remembered bool `json:"remembered,omitempty"`
+	// Sparable is set if the node takes [Pull.Spare] for this listing.
+	Sparable bool `json:"sparable,omitempty"`
 }
 
 // Sealed describes a file of the listing that is complete, verified and durable.

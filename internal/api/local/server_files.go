@@ -68,6 +68,10 @@ func (x *exchange) pull(ctx context.Context, asked resolveRequest) error {
 	target.Confined = target.Origin() != source.HubOrigin && confined
 	target.Glance = target.Origin() == source.HTTPOrigin && glance
 	listing, remembered, checkChoice, err := x.resolveOrOwn(ctx, target, token, begun)
+	if err != nil && asked.Reopens {
+		listing, err = x.reopen(ctx, target, err)
+		checkChoice = func([]source.Entry) error { return nil }
+	}
 	if err != nil {
 		return err
 	}
@@ -76,8 +80,16 @@ func (x *exchange) pull(ctx context.Context, asked resolveRequest) error {
 		return err
 	}
 	defer release()
-	x.tellListing(ctx, &Resolved{x.withRoots(listing), remembered}, asked.FilesApart)
+	x.tellListing(ctx, &Resolved{x.withRoots(listing), remembered, x.maySpare(listing)}, asked.FilesApart)
 	r, err := x.next(ctx)
+	var step *files.Step
+	if err == nil && r.Spare != nil {
+		if step, err = x.spare(ctx, listing, r); err != nil {
+			return err
+		}
+		defer step.Close()
+		r, err = x.next(ctx)
+	}
 	defer closeIfAny(r.file)
 	if err != nil {
 		return err
@@ -98,7 +110,7 @@ func (x *exchange) pull(ctx context.Context, asked resolveRequest) error {
 		return err
 	}
 	if r.Stream != nil {
-		return x.stream(ctx, files.Request{Target: target, Listing: listing, Token: token, Resumed: r.Stream.Resumed}, want, r.file)
+		return x.stream(ctx, files.Request{Target: target, Listing: listing, Token: token, Resumed: r.Stream.Resumed, Step: step}, want, r.file)
 	}
 	makeRoom := func(copies []source.Entry) error {
 		if !records {

@@ -19,6 +19,32 @@ const (
 // Streamer is a Node that can read files without storing them.
 type Streamer interface {
 	OpenRelease(ctx context.Context, r files.Request) (*files.Release, error)
+	SpareStep(ctx context.Context, listing source.Listing, entries []source.Entry) *files.Step
+	ResolveRetired(ctx context.Context, target source.Target, waiting func(reason string)) (source.Listing, error)
+}
+
+// reopen returns the listing of a commit whose lookup has been refused, if the reason is only that --keep has retired it.
+func (x *exchange) reopen(ctx context.Context, target source.Target, refusal error) (source.Listing, error) {
+	node, streams := x.node.(Streamer)
+	if !streams || !errcode.From(refusal).Retired {
+		return source.Listing{}, refusal
+	}
+	return node.ResolveRetired(ctx, target, x.waiting)
+}
+
+func (x *exchange) maySpare(listing source.Listing) bool {
+	_, streams := x.node.(Streamer)
+	return streams && listing.Published != nil
+}
+
+// spare carries out [Pull.Spare].
+func (x *exchange) spare(ctx context.Context, listing source.Listing, r received) (*files.Step, error) {
+	closeIfAny(r.file)
+	entries, err := chosen(r.Spare, listing)
+	if err != nil || !x.maySpare(listing) {
+		return nil, errUnexpected
+	}
+	return x.node.(Streamer).SpareStep(ctx, listing, entries), nil
 }
 
 // receiveMemory takes the message that follows the beginning of a stream, and returns its descriptor. It runs on the reader.

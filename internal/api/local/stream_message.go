@@ -122,6 +122,14 @@ func (w *rowWriter) Write(p []byte) (int, error) {
 	}
 }
 
+// Spare has the keepers of a published release spare the files at the given indexes of the listing, which must ascend, until the pull
+// is closed. It may be called once, before Stream.
+func (p *Pull) Spare(want []int) {
+	if p.Sparable && len(want) > 0 {
+		p.call.tell(request{Spare: p.indexes(want)})
+	}
+}
+
 // Stream begins to stream the files at the given indexes of the listing, which must ascend. Memory is a memfd that cannot shrink.
 func (p *Pull) Stream(want []int, memory *os.File, resumed bool) {
 	p.call.tell(request{Want: p.indexes(want), Stream: &StreamRequest{Resumed: resumed}})

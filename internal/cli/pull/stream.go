@@ -80,24 +80,6 @@ func (s *Stream) Run(ctx context.Context, p *Pull, node local.Client) error {
 		return err
 	}
 	defer remote.Close()
-	var first local.StreamRequest
-	if s.shared == nil {
-		select {
-		case first = <-s.Requests:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if s.shared, err = local.ShareMemory(s.Memory); err != nil {
-			return errcode.New(errcode.Invalid, "cannot share the stream's memory: %w", err)
-		}
-		s.files, s.roots, s.reads = map[int]*streamedFile{}, map[int]manifest.Hash{}, map[int64]*streamedFile{}
-	}
-	remote.Stream(want, s.Memory, len(s.roots) > 0)
-	s.unclosed = map[int]bool{}
-	for _, f := range s.files {
-		f.ready = false
-	}
-	remote.Ask(s.reopening())
 	replies, ended := make(chan local.StreamReply), make(chan error, 1)
 	go func() {
 		for {
@@ -112,6 +94,24 @@ func (s *Stream) Run(ctx context.Context, p *Pull, node local.Client) error {
 			}
 		}
 	}()
+	var first local.StreamRequest
+	if s.shared == nil {
+		select {
+		case first = <-s.Requests:
+		case err := <-ended: // The next node must spare the files too.
+			return cmp.Or(ctx.Err(), err)
+		}
+		if s.shared, err = local.ShareMemory(s.Memory); err != nil {
+			return errcode.New(errcode.Invalid, "cannot share the stream's memory: %w", err)
+		}
+		s.files, s.roots, s.reads = map[int]*streamedFile{}, map[int]manifest.Hash{}, map[int64]*streamedFile{}
+	}
+	remote.Stream(want, s.Memory, len(s.roots) > 0)
+	s.unclosed = map[int]bool{}
+	for _, f := range s.files {
+		f.ready = false
+	}
+	remote.Ask(s.reopening())
 	for err = s.pass(remote, first); err == nil; {
 		select {
 		case request := <-s.Requests:
@@ -145,6 +145,7 @@ func (s *Stream) resolve(ctx context.Context, p *Pull, node local.Client) (_ *lo
 	if s.opened != nil {
 		s.plan(p)
 	}
+	node.Reopens = s.opened != nil || s.Commit != ""
 	remote, err := p.resolve(ctx, node)
 	if err != nil && p.isDropped(err) {
 		return nil, nil, errcode.New(errcode.Changed, "%s meant commit %s, which has since been unpublished or dropped; "+
@@ -153,6 +154,12 @@ func (s *Stream) resolve(ctx context.Context, p *Pull, node local.Client) (_ *lo
 		return nil, nil, err
 	}
 	listing := remote.Listing
+	for i, e := range listing.Files {
+		if p.request.Filter.Match(e.Path) {
+			want = append(want, i)
+		}
+	}
+	remote.Spare(want) // The program may take long to ask for anything.
 	files, err := p.choose(listing)
 	same := func(a, b source.Entry) bool {
 		return a.Path == b.Path && (a.Key == b.Key || !p.request.Target.ID.IsZero()) // Listings of one identifier may differ in their keys.
@@ -177,11 +184,6 @@ func (s *Stream) resolve(ctx context.Context, p *Pull, node local.Client) (_ *lo
 	if err != nil {
 		remote.Close()
 		return nil, nil, err
-	}
-	for i, e := range listing.Files {
-		if p.request.Filter.Match(e.Path) {
-			want = append(want, i)
-		}
 	}
 	return remote, want, nil
 }

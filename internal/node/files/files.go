@@ -15,7 +15,6 @@ import (
 	"hash/fnv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,9 +28,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
-
-// afterUse is how long a published release stays in use after a stream of it has ended.
-const afterUse = 5 * time.Second
 
 // Host is the part of the node that fetches files into the store, and keeps them there.
 type Host interface {
@@ -82,6 +78,8 @@ type Request struct {
 	User any
 	// Resumed is set for a stream that an earlier daemon has served.
 	Resumed bool
+	// Step, if set, is for a stream of a published release. It stays in use for as long as the stream is getting on.
+	Step *Step
 	// Waiting, if set, is told why a read waits. Calls may overlap.
 	Waiting func(reason string)
 }
@@ -141,7 +139,9 @@ func (s *Service) Open(ctx context.Context, request Request) (*Release, error) {
 		r.listedID, _ = request.Listing.ReleaseID() // Each file is then refused, unless it has the identifier by itself.
 	}
 	r.ctx, r.cancel = context.WithCancel(allowed)
-	r.holding = newHolding(request.Listing.Published != nil)
+	if r.holding = newHolding(request.Listing.Published != nil); request.Step != nil {
+		r.holding = request.Step.holding
+	}
 	r.excerpts = NewExcerpts(1) // A client of the endpoint may be slow to take its bytes.
 	if request.Sources == Anywhere {
 		r.excerpts = s.Excerpts
@@ -192,23 +192,14 @@ func (r *Release) Close() {
 	r.workers.Wait()
 	if r.plan != nil {
 		r.plan.Close()
-		r.endUses()
+	}
+	if r.plan != nil && r.request.Step == nil {
+		r.Ranges.RemoveUser(r.holding)
 	}
 	r.permit.Close()
 	if r.seat != nil {
 		r.seat.Leave()
 	}
-}
-
-// endUses lets the holders remove a stream's files. The caller may be about to go on with another stream, or with the next daemon, so a
-// published release stays a little longer: once its keepers have removed it, it is gone.
-func (r *Release) endUses() {
-	var after time.Duration
-	if r.holding.published {
-		after = afterUse
-	}
-	service, user := r.Ranges, r.holding
-	time.AfterFunc(after, func() { service.RemoveUser(user) })
 }
 
 // forget ends the fetches ahead of a file's reader.

@@ -19,9 +19,6 @@ import (
 // lastTurn is that of a file which is not ready yet.
 const lastTurn = math.MaxInt64
 
-// maxPast is how many files of a published release stay in use after they are closed.
-const maxPast = 256
-
 // holding is what one release holds. Its methods are safe for concurrent use.
 type holding struct {
 	// published is set for a release that its keepers remove as a whole, once it is retired and none of its files is in use.
@@ -35,8 +32,8 @@ type holding struct {
 	fetches map[*fetching]bool
 	// searches has those that reads have begun.
 	searches map[*search]*File
-	// past has the last loans of a published release that have ended. They cover the gap between two passes.
-	past []ranges.Use
+	// spared has the files of a [Step], which are in use with or without a loan.
+	spared []ranges.Use
 }
 
 // fetching is a fetch into the store, of files whose earliest has some turn.
@@ -76,9 +73,13 @@ func (h *holding) addLoan(l *loan) {
 func (h *holding) removeLoan(l *loan) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if delete(h.loans, l); h.published {
-		h.past = append(h.past[max(len(h.past)+1-maxPast, 0):], l.use())
-	}
+	delete(h.loans, l)
+}
+
+func (h *holding) spare(uses []ranges.Use) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.spared = append(h.spared, uses...)
 }
 
 func (h *holding) addFetch(f *fetching) (remove func()) {
@@ -155,7 +156,7 @@ func (h *holding) Uses() []ranges.Use {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	uses, fetched := slices.Clone(h.past), int64(lastTurn)
+	uses, fetched := slices.Clone(h.spared), int64(lastTurn)
 	for f := range h.fetches {
 		fetched = min(fetched, f.turn)
 	}

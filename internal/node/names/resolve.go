@@ -54,6 +54,19 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 	return listing, nil
 }
 
+// ResolveRetired returns the files of a commit that Resolve has refused with [errcode.Error.Retired]. It is for a reader that opened
+// the commit before that, and for which the keepers have spared the files.
+func (s *Service) ResolveRetired(ctx context.Context, target source.Target, waiting func(reason string)) (source.Listing, error) {
+	var named []wire.Binding
+	s.read(func(t *registry.Table) { named = t.Named(target.Repo) })
+	i := slices.IndexFunc(named, func(b wire.Binding) bool { return b.Commit() == source.ShortRevision(target.Revision) })
+	if i < 0 {
+		return source.Listing{}, errcode.New(errcode.RevisionNotFound, "%s has been unpublished", target)
+	}
+	named[i].Name = target.Repo // as the caller spells it
+	return s.Listing(ctx, named[i], waiting)
+}
+
 // Listing returns the files of a binding. It waits until a machine that has their list answers.
 func (s *Service) Listing(ctx context.Context, b wire.Binding, waiting func(reason string)) (source.Listing, error) {
 	files, err := s.filesOf(ctx, b, waiting)

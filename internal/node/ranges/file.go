@@ -59,8 +59,7 @@ type File struct {
 // Anyone can list a digest, so a holder must know that the listing's readers may have the file. The exception is a file with no
 // origin, which is listed with its root by whoever had all its bytes.
 func (s *Service) Open(ctx context.Context, listing source.Listing, e source.Entry) (*File, error) {
-	f := &File{service: s, key: e.Key, search: wire.FindHolders{Key: e.Key, NoOrigin: !listing.Locate(e).HasOrigin()}}
-	f.leave.turn = semaphore.NewWeighted(1)
+	f := s.newFile(listing, e)
 	if err := f.refresh(ctx); err != nil {
 		return nil, err
 	}
@@ -82,6 +81,21 @@ func (s *Service) Open(ctx context.Context, listing source.Listing, e source.Ent
 	}
 	f.layer, f.digest = r.hashes, r.digest
 	return f, nil
+}
+
+// Locate finds the holders of a file for a [Use], and asks them nothing. If it finds none, it returns nil, and says whether that may pass.
+func (s *Service) Locate(ctx context.Context, listing source.Listing, e source.Entry) (_ *File, unsure bool) {
+	f := s.newFile(listing, e)
+	if f.refresh(ctx) != nil || len(f.holders.Addrs) == 0 {
+		return nil, f.holders.Unsure
+	}
+	return f, false
+}
+
+func (s *Service) newFile(listing source.Listing, e source.Entry) *File {
+	f := &File{service: s, key: e.Key, search: wire.FindHolders{Key: e.Key, NoOrigin: !listing.Locate(e).HasOrigin()}}
+	f.leave.turn = semaphore.NewWeighted(1)
+	return f
 }
 
 // Layer returns the hashes of the file's pieces, which the caller must not change.

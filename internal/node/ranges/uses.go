@@ -67,7 +67,7 @@ type holder struct {
 
 func (s *Service) reportUses() {
 	var told map[holder][]source.Key
-	for renewals := time.Tick(useRenewal); loop.Sleep(s.ctx, usePause) == nil; {
+	for renewals := time.Tick(useRenewal); s.ctx.Err() == nil; _ = loop.Sleep(s.ctx, usePause) {
 		renew := false
 		select {
 		case <-s.users.changed:
