@@ -44,6 +44,8 @@ type importManner struct {
 	part      source.Part
 	// show is told the progress every second.
 	show func(percent int64)
+	// waiting, if set, is told why there is no room yet.
+	waiting func(reason string)
 }
 
 func (m importManner) isPublish() bool { return m.publishes.Repo != "" }
@@ -63,7 +65,7 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder bool, h
 	if err != nil {
 		return in, err
 	}
-	room, release, err := plan.reserve(ctx, how.byUser)
+	room, release, err := plan.reserve(ctx, how)
 	if err != nil {
 		return in, err
 	}
@@ -189,11 +191,11 @@ func (p *importPlan) each(ctx context.Context, do func(ctx context.Context, inde
 
 // reserve sets room aside for the files. Those that are stored already need none, but only a hash can tell, so that is
 // tried only if they do not fit otherwise.
-func (p *importPlan) reserve(ctx context.Context, byUser bool) (_ *storage.Reservation, release func(), _ error) {
+func (p *importPlan) reserve(ctx context.Context, how importManner) (_ *storage.Reservation, release func(), _ error) {
 	collector := p.node.collector
 	need, deadline := storage.Need{Imports: p.first}, time.Now().Add(twinPatience)
 	for {
-		room, release, refusal := collector.ReserveImports(ctx, need, byUser)
+		room, release, refusal := collector.ReserveImports(ctx, need, how.byUser, how.waiting)
 		if !errcode.Is(refusal, errcode.NoSpace) {
 			return room, release, refusal
 		}

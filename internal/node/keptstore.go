@@ -35,11 +35,17 @@ func (n keptStore) Has(files []source.Entry) bool {
 }
 
 // Reserve implements keep.Store.
-func (n keptStore) Reserve(ctx context.Context, keys []source.Key, yielding []inventory.Release) (release func(), _ error) {
+func (n keptStore) Reserve(ctx context.Context, keys []source.Key, yielding []inventory.Release, irreplaceable bool,
+) (release func(), err error) {
 	if err := n.collector.Await(ctx); err != nil {
 		return nil, err
 	}
-	room, err := n.collector.Reserve(ctx, storage.Need{Files: keys}, yielding...)
+	var room *storage.Reservation
+	if need := (storage.Need{Files: keys}); irreplaceable { // Such a copy has no rivals.
+		room, err = n.collector.ReserveIrreplaceable(ctx, need, nil)
+	} else {
+		room, err = n.collector.Reserve(ctx, need, yielding...)
+	}
 	if err != nil {
 		return nil, err
 	}

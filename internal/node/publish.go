@@ -87,7 +87,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return n.names.PublishPart(ctx, target, part, shards, nil, waiting)
 	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
-	in, err := n.importFiles(ctx, files, folder, importManner{publishes: target, part: part, show: func(percent int64) {
+	in, err := n.importFiles(ctx, files, folder, importManner{publishes: target, part: part, waiting: waiting, show: func(percent int64) {
 		waiting(n.names.WithTrouble(fmt.Sprintf("the node is %d%% through storing and hashing the files", percent)))
 	}})
 	defer in.Release()

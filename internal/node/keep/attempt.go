@@ -138,7 +138,7 @@ func (a *Attempt) Secure(ctx context.Context, contents *Contents, fetch Fetch, r
 		}
 		defer endTurn()
 	}
-	releaseRoom, err := g.Store.Reserve(ctx, keys, yielding)
+	releaseRoom, err := g.Store.Reserve(ctx, keys, yielding, g.policy.Isolated)
 	if err != nil {
 		return err
 	}

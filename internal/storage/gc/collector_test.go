@@ -9,6 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
@@ -120,6 +121,28 @@ func TestAPullWaitsForNeighboursButNotForEver(t *testing.T) {
 		time.AfterFunc(20*time.Second, func() { m.use("a", gc.Use{}) })
 		check(m.pull("x"))
 		m.wantFiles()
+	})
+}
+
+func TestOnlyIrreplaceableFilesTakeTheRoomOfAStream(t *testing.T) {
+	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+		var reasons []string
+		keep := func() error {
+			need := storage.Need{Files: []source.Key{m.key("x")}}
+			_, err := m.ReserveIrreplaceable(t.Context(), need, func(reason string) { reasons = append(reasons, reason) })
+			return err
+		}
+		m.store("a")
+		m.use("a", gc.Use{Traded: true})
+		wantProblem(t, keep(), errcode.NoSpace, "still reading")
+		m.use("a", gc.Use{Traded: true, OnlyStreamed: true})
+		wantProblem(t, m.pull("x"), errcode.NoSpace, "still reading")
+		time.AfterFunc(19*time.Second, func() { m.wantFiles("a") })
+		check(keep())
+		m.wantFiles()
+		if len(reasons) != 2 || reasons[1] != gc.ErrReadByPeers.Error() {
+			t.Errorf("two requests have waited for %q", reasons)
+		}
 	})
 }
 

@@ -18,8 +18,9 @@ import (
 const readersGrace = 2 * time.Second
 
 // freeFromReaders marks as unused, and returns, those of the files that only neighbours use which have been unpublished, or are published and not
-// the site's last copy. A file from an origin stays: its last copy may go next, and the readers would then fetch it again. The caller is on duty.
-func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File, short evict.Room) map[source.Key]bool {
+// the site's last copy. A file from an origin stays: its last copy may go next, and the readers would then fetch it again.
+// With overStreams, so may any file that only streams use. The caller is on duty.
+func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File, short evict.Room, overStreams bool) map[source.Key]bool {
 	if _, lacking := evict.Choose(forEviction(withoutPeers(files)), short); lacking.Any() {
 		return nil
 	}
@@ -41,7 +42,7 @@ func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File,
 		g.awaitingReaders = time.Now()
 	}
 	for i, f := range files {
-		if f.Traded && spare[f.Key] {
+		if f.Traded && (spare[f.Key] || overStreams && f.OnlyStreamed) {
 			files[i].InUse, freed[f.Key] = false, true
 		}
 	}
