@@ -15,6 +15,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/safetensors"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/tensorfile"
 )
 
 // A tag is for good, and --keep ends older tags. So publish refuses a checkpoint that shows an unfinished save. Folders, single files,
@@ -29,7 +30,7 @@ var errEmptyWeights = errors.New("the file is empty")
 // A file that is neither in a folder nor a part needs no others.
 func checkCheckpoint(ctx context.Context, files []local.Addition, folder bool, filter source.Filter, part source.Part) (source.Shards, error) {
 	isLone := !folder && part.Count == 0
-	holes, err := checkWritten(ctx, files, isLone, errcode.Invalid)
+	signs, err := checkWritten(ctx, files, isLone, errcode.Invalid)
 	if err != nil {
 		return source.Shards{}, err
 	}
@@ -41,19 +42,19 @@ func checkCheckpoint(ctx context.Context, files []local.Addition, folder bool, f
 		slices.Sort(paths)
 	}
 	absent, err := checkHeaders(files, paths)
-	shards := source.Shards{Named: absent, Filter: filter, Holes: holes}
+	shards := source.Shards{Named: absent, Filter: filter, Holes: signs.Holes, Zeros: signs.Zeros}
 	if err != nil || part.Count > 0 {
 		return shards, err
 	}
 	if problem := source.CheckShards([]source.Shards{shards}, paths); problem != nil {
 		return shards, problem
 	}
-	return source.Shards{Holes: holes}, nil
+	return signs, nil
 }
 
-// checkWritten fails with a kind of error if a process can still write to weights or an index. It returns the weights that have holes
-// or lack their end. A file that is published alone counts as weights, whatever its name.
-func checkWritten(ctx context.Context, files []local.Addition, isLone bool, kind errcode.Kind) (holes []string, _ error) {
+// checkWritten fails with a kind of error if a process can still write to weights or an index. Its result has only Holes and Zeros.
+// A file that is published alone counts as weights, whatever its name.
+func checkWritten(ctx context.Context, files []local.Addition, isLone bool, kind errcode.Kind) (signs source.Shards, _ error) {
 	var writers vfs.Writers
 	for _, f := range files {
 		isWeights := isLone || safetensors.IsWeights(f.Path)
@@ -70,19 +71,21 @@ func checkWritten(ctx context.Context, files []local.Addition, isLone bool, kind
 			if !isWeights || size == 0 {
 				return nil
 			}
-			isCut, err := safetensors.IsCutZip(file, size)
+			isCut, err := tensorfile.IsCut(f.Path, file, size)
 			if err != nil && !errors.Is(err, io.EOF) { // A file that shrinks is refused as one that has changed.
 				return vfs.Problem(err)
 			}
 			if isCut || vfs.HasHoles(file, size) {
-				holes = append(holes, f.Path)
+				signs.Holes = append(signs.Holes, f.Path)
+			} else if vfs.MayHaveHadHoles(file, size) {
+				signs.Zeros = append(signs.Zeros, f.Path)
 			}
 			return nil
 		}); err != nil {
-			return nil, err
+			return source.Shards{}, err
 		}
 	}
-	return holes, nil
+	return signs, nil
 }
 
 // checkHeaders fails if a safetensors file or an index is cut short. It returns the shards that the indexes name and the files lack.

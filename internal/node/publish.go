@@ -100,7 +100,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 			n.listPublished(in, outcome)
 		}
 	}()
-	n.names.NoteHoles(in.listing.Files, shards.Holes)
+	n.names.NoteHoles(in.listing.Files, shards)
 	n.offerLarge(in.listing.Files)
 	check := func(ctx context.Context) error {
 		if err := in.checkOriginals(ctx); err != nil {

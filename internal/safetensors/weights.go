@@ -1,9 +1,6 @@
 package safetensors
 
 import (
-	"bytes"
-	"encoding/binary"
-	"io"
 	"path"
 	"regexp"
 	"slices"
@@ -42,27 +39,4 @@ func IsModel(file string, size int64) bool {
 		}
 	}
 	return true
-}
-
-// IsCutZip reports whether a file begins as a zip archive, which torch, NumPy and Keras save, and lacks the record that is written last.
-// Only zeros may follow that record. It reads no directory, since a .distcp file is many archives in a row.
-func IsCutZip(file io.ReaderAt, size int64) (bool, error) {
-	const start, end, endSize, maxComment = "PK\x03\x04", "PK\x05\x06", 22, 1<<16 - 1
-	head := make([]byte, min(size, int64(len(start))))
-	if _, err := file.ReadAt(head, 0); err != nil || size == 0 || !strings.HasPrefix(start, string(head)) {
-		return false, err
-	}
-	tail := make([]byte, min(size, endSize+maxComment))
-	if _, err := file.ReadAt(tail, size-int64(len(tail))); err != nil {
-		return false, err
-	}
-	padding := len(bytes.TrimRight(tail, "\x00"))
-	for at := len(tail) - endSize; at >= 0; at-- {
-		if string(tail[at:at+len(end)]) == end {
-			if next := at + endSize + int(binary.LittleEndian.Uint16(tail[at+endSize-2:])); padding <= next && next <= len(tail) {
-				return false, nil
-			}
-		}
-	}
-	return true, nil
 }

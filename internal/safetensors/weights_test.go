@@ -1,8 +1,6 @@
 package safetensors
 
 import (
-	"archive/zip"
-	"bytes"
 	"strings"
 	"testing"
 )
@@ -21,24 +19,6 @@ func TestWeightsAreToldFromLogsAndFromATrainersState(t *testing.T) {
 			if got := [2]bool{IsWeights(file), IsModel(file, 1)}; got != want {
 				t.Errorf("that %s has tensors, and the model's, is %v", file, got)
 			}
-		}
-	}
-}
-
-func TestAZipIsCutUnlessItHasItsEnd(t *testing.T) {
-	var saved bytes.Buffer
-	archive := zip.NewWriter(&saved)
-	if _, err := archive.Create("archive/data.pkl"); err != nil || archive.SetComment("saved") != nil || archive.Close() != nil {
-		t.Fatal("the archive was not written")
-	}
-	whole := saved.String()
-	files := map[string]bool{whole: false, whole + whole: false, whole + "\x00\x00": false, "GGUF and more": false}
-	for size := 1; size < len(whole); size++ {
-		files[whole[:size]], files[whole+whole[:size]] = true, true
-	}
-	for file, want := range files {
-		if got, err := IsCutZip(strings.NewReader(file), int64(len(file))); got != want || err != nil {
-			t.Errorf("that %q is cut is %v, %v", file, got, err)
 		}
 	}
 }

@@ -13,8 +13,10 @@ type Shards struct {
 	Named []string `json:"named,omitempty" cbor:"1,keyasint,omitempty"`
 	// Filter is the command's choice of files.
 	Filter Filter `json:"filter,omitzero" cbor:"2,keyasint,omitzero"`
-	// Holes has the paths of the command's weights that have holes. Only its own daemon is told.
+	// Holes has the paths of the command's weights that have holes or are cut, and Zeros those with zeros that may have been holes.
+	// Only its own daemon is told.
 	Holes []string `json:"holes,omitempty" cbor:"-"`
+	Zeros []string `json:"zeros,omitempty" cbor:"-"`
 
 	// Layout is set for tensors from memory, and must be the same for all such parts. Tensors has the names that no other part may have.
 	Layout  string   `json:"layout,omitempty" cbor:"3,keyasint,omitempty"`

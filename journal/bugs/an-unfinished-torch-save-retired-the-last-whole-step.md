@@ -18,6 +18,6 @@ Found by: an independent test of the fix for [unfinished steps](an-unfinished-st
 To compare the steps' sizes would catch more, but a change of precision or a switch to adapters would then keep the older steps for ever.
 
 **Cost.** Up to 64 KiB more is read of each zip file, twice. A step that has a `config.json` in a folder without weights reads the older steps' lists of files.
-A cut file in a format that is neither safetensors nor zip is still unseen, and so is a folder that is missing altogether and that no index names.
+A folder that is missing altogether, and that no index names, is still unseen. [Other formats](a-cut-gguf-retired-the-last-whole-step.md) came later.
 
 **Tests.** `TestOnlyAnUnfinishedSaveIsLessWholeThanTheLast`, `TestAZipIsCutUnlessItHasItsEnd`, `TestAStepThatLacksItsWeightsRetiresNoWholeOne`.

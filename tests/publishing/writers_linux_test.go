@@ -92,4 +92,31 @@ func TestAStepThatLacksItsWeightsRetiresNoWholeOne(t *testing.T) {
 	step(torch(start+end), "v7", "Unpublished v6 and v4", "v7")
 	step(torch(start), "v8", "has retired nothing, since team/policy@v8 has weights with holes, or", "v7", "v8")
 	step(torch(""), "v9", "has spared v7", "v7", "v9")
+
+	gguf, err := os.ReadFile("../../internal/tensorfile/testdata/model.gguf")
+	f.Must(err)
+	step(f.write(map[string][]byte{"model.gguf": gguf}), "v10", "Unpublished v9 and v7", "v10")
+	step(f.write(map[string][]byte{"model.gguf": gguf[:len(gguf)-1]}), "v11", "has retired nothing", "v10", "v11")
+}
+
+func TestZerosOnTmpfsRetireNoStepWithoutThem(t *testing.T) {
+	f := start(t, 2, 0)
+	n := f.here[0]
+	folder, err := os.MkdirTemp("/dev/shm", "kettle-test-")
+	f.Must(err)
+	defer os.RemoveAll(folder)
+	step := func(tag string, filled int, says string, left ...string) {
+		t.Helper()
+		weights := make([]byte, 1<<20)
+		copy(weights, strings.Repeat(tag, filled/len(tag)))
+		f.Must(os.WriteFile(filepath.Join(folder, "model.bin"), weights, 0o644))
+		if said := f.kettle(0, n, "publish", folder, "team/policy@"+tag, "--keep", "1").Stderr; !strings.Contains(said, says) {
+			t.Errorf("%s does not say %q:\n%s", tag, says, said)
+		}
+		f.wantTags(n, left...)
+	}
+	step("v1", 1<<20, "", "v1")
+	step("v2", 1<<18, "has retired nothing, since team/policy@v2 has weights with pages of zeros", "v1", "v2")
+	step("v3", 1<<18, "has spared v1", "v1", "v3")
+	step("v4", 1<<20, "Unpublished v3 and v1", "v4")
 }

@@ -12,15 +12,20 @@ import (
 const holesPerRecord = 1024
 
 func contentOf(key source.Key) uint64 { return hash("content", key.Size, key.Digest) }
+func zerosOf(key source.Key) uint64   { return hash("zeros", key.Size, key.Digest) }
 
-// HoleRecords returns the records that some weights had holes or no end on their publisher's disk. They need no agreement.
-func HoleRecords(files []source.Key) (records [][]byte) {
-	for some := range slices.Chunk(files, holesPerRecord) {
-		var contents []uint64
-		for _, key := range some {
-			contents = append(contents, contentOf(key))
-		}
-		records = append(records, encode(record{Holes: contents}))
+// HoleRecords returns the records that some weights had holes or no end on their publisher's disk, and that others had zeros which may
+// have been holes. They need no agreement.
+func HoleRecords(holes, zeros []source.Key) (records [][]byte) {
+	var contents []uint64
+	for _, key := range holes {
+		contents = append(contents, contentOf(key))
+	}
+	for _, key := range zeros {
+		contents = append(contents, zerosOf(key))
+	}
+	for some := range slices.Chunk(contents, holesPerRecord) {
+		records = append(records, encode(record{Holes: some}))
 	}
 	return records
 }
@@ -31,6 +36,8 @@ type Wholeness struct {
 	Weights bool
 	// Unfilled counts the files of weights that had holes or no end, or are empty, and the distributed saves that lack their metadata.
 	Unfilled int
+	// Zeroed counts those with zeros that may have been holes. A model can rightly have them in every step, so they excuse no holes.
+	Zeroed int
 	// tensors is set if it has weights or a trainer's state. A name can mislead, so a step with neither does not retire such a one.
 	tensors bool
 	// models has the folders with weights, at any depth. Bare has those with a config.json and no weights.
@@ -52,6 +59,8 @@ func (t *Table) WholenessOf(files []source.Entry) Wholeness {
 		}
 		if len(t.holes) > 0 && t.holes[contentOf(e.Key)] {
 			w.Unfilled++
+		} else if len(t.holes) > 0 && t.holes[zerosOf(e.Key)] {
+			w.Zeroed++
 		}
 		switch extension := path.Ext(e.Path); {
 		case extension == ".distcp": // A rank that has nothing to save leaves an empty one.
@@ -74,10 +83,11 @@ func (t *Table) WholenessOf(files []source.Entry) Wholeness {
 }
 
 // IsFull reports whether a step may retire any other.
-func (w Wholeness) IsFull() bool { return w.Weights && w.Unfilled == 0 && len(w.bare) == 0 }
+func (w Wholeness) IsFull() bool { return w.Weights && w.Unfilled+w.Zeroed == 0 && len(w.bare) == 0 }
 
 // Lacks reports whether a step is less whole than another, which it then must not retire.
 func (w Wholeness) Lacks(other Wholeness) bool {
 	return other.Weights && !w.Weights || other.tensors && !w.tensors || w.Unfilled > other.Unfilled ||
+		w.Unfilled+w.Zeroed > other.Unfilled+other.Zeroed ||
 		slices.ContainsFunc(w.bare, func(folder string) bool { return other.models[folder] })
 }

@@ -39,3 +39,15 @@ func TestOnlyAnUnfinishedSaveIsLessWholeThanTheLast(t *testing.T) {
 		}
 	}
 }
+
+func TestZerosInEveryStepExcuseNoHoles(t *testing.T) {
+	plain, zeroed, hollow := Wholeness{Weights: true}, Wholeness{Weights: true, Zeroed: 1}, Wholeness{Weights: true, Unfilled: 1}
+	ranked := []Wholeness{hollow, zeroed, plain}
+	for i, next := range ranked {
+		for j, last := range ranked {
+			if next.Lacks(last) != (i < j) || next.IsFull() != (i == 2) {
+				t.Errorf("%+v is misjudged after %+v", next, last)
+			}
+		}
+	}
+}

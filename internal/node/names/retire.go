@@ -14,19 +14,21 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// NoteHoles records which of some files had holes on their publisher's disk. It must precede their publish.
-func (s *Service) NoteHoles(files []source.Entry, holes []string) {
-	if len(holes) == 0 {
+// NoteHoles records which of some files had holes on their publisher's disk, or may have had. It must precede their publish.
+func (s *Service) NoteHoles(files []source.Entry, signs source.Shards) {
+	if len(signs.Holes)+len(signs.Zeros) == 0 {
 		return
 	}
-	var keys []source.Key
-	sorted := slices.Sorted(slices.Values(holes))
-	for _, e := range files {
-		if _, found := slices.BinarySearch(sorted, e.Path); found {
-			keys = append(keys, e.Key)
+	keysOf := func(paths []string) (keys []source.Key) {
+		sorted := slices.Sorted(slices.Values(paths))
+		for _, e := range files {
+			if _, found := slices.BinarySearch(sorted, e.Path); found {
+				keys = append(keys, e.Key)
+			}
 		}
+		return keys
 	}
-	s.replica.Learn(registry.HoleRecords(keys)...)
+	s.replica.Learn(registry.HoleRecords(keysOf(signs.Holes), keysOf(signs.Zeros))...)
 }
 
 // Retire unpublishes all but the latest few tags of a name. The target's own tag stays in any case, and so does any that an alias or an order
@@ -113,9 +115,12 @@ func (r *retirement) moreWhole(ctx context.Context, live, due []wire.Binding) (s
 	if all {
 		what = "has retired nothing"
 	}
-	if own.Weights && own.Unfilled > 0 {
+	switch {
+	case own.Weights && own.Unfilled > 0:
 		why = "has weights with holes, or that are empty, cut short or without their .metadata"
-	} else if own.Weights {
+	case own.Weights && own.Zeroed > 0:
+		why = "has weights with pages of zeros, which may never have been filled"
+	case own.Weights:
 		why = "has a config.json without its weights"
 	}
 	if len(tags) > 0 {

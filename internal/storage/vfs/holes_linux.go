@@ -43,3 +43,21 @@ func endsUnwritten(file *os.File, size int64, flags uint32) bool {
 	}
 	return false
 }
+
+// MayHaveHadHoles reports whether a file is on tmpfs, and has a page of zeros among some that are spread over it. There a read through
+// a mapping turns a hole into such a page, which then cannot be told from one that was written.
+func MayHaveHadHoles(file *os.File, size int64) bool {
+	const mostPages = 64
+	var fs unix.Statfs_t
+	if unix.Fstatfs(int(file.Fd()), &fs) != nil || fs.Type != unix.TMPFS_MAGIC {
+		return false
+	}
+	var page, zeros [4096]byte
+	pages := size / int64(len(page))
+	for i, count := int64(1), min(pages, mostPages); i <= count; i++ { // The last is the file's last, which a writer fills last.
+		if _, err := file.ReadAt(page[:], (i*pages/count-1)*int64(len(page))); err == nil && page == zeros {
+			return true
+		}
+	}
+	return false
+}

@@ -1,14 +1,12 @@
 package vfs
 
 import (
-	"errors"
+	"bytes"
 	"os"
 	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestHolesOnTmpfsOutlastAMappedRead(t *testing.T) {
@@ -29,9 +27,12 @@ func TestHolesOnTmpfsOutlastAMappedRead(t *testing.T) {
 	if slices.Max(mapping) != 0 || unix.Munmap(mapping) != nil {
 		t.Fatal("the holes were not read as zeros")
 	}
-	var bug error
-	if !HasHoles(file, size) {
-		bug = errors.New("the file passes for filled")
+	for _, filled := range []int{0, size / 4, size - 4096, size} {
+		if _, err := file.WriteAt(bytes.Repeat([]byte{1}, filled), 0); err != nil {
+			t.Fatal(err)
+		}
+		if unfilled := HasHoles(file, size) || MayHaveHadHoles(file, size); unfilled != (filled < size) {
+			t.Errorf("with %d bytes written, that the file is unfilled is %v", filled, unfilled)
+		}
 	}
-	knownissue.Expect(t, bug)
 }

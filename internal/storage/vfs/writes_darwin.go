@@ -29,3 +29,6 @@ func HasHoles(file *os.File, size int64) bool {
 	hole, err := file.Seek(0, unix.SEEK_HOLE)
 	return err == nil && hole < size
 }
+
+// MayHaveHadHoles reports false, since no read fills a hole on this system.
+func MayHaveHadHoles(*os.File, int64) bool { return false }
