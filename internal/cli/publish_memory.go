@@ -30,12 +30,13 @@ const ownShardPrefix = "model-part"
 // memfds of its parent, which writes to none of them until the command has succeeded.
 func newPublishMemoryCommand() *cobra.Command {
 	var opts releaseOptions
-	var failed string
+	var failed, next string
 	cmd := &cobra.Command{Use: "publish-memory NAMESPACE/NAME@TAG [FD=PATH]...", Hidden: true, Args: cobra.MinimumNArgs(1)}
 	opts.addFlags(cmd)
 	cmd.Flags().StringVar(&failed, "failed", "", "publish nothing, and tell the other parts that this one has failed for `REASON`")
+	cmd.Flags().StringVar(&next, "next", "", "publish nothing, and until this is ended have the part fail if other ranks skip it for `TAG`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		step := memoryStep{files: args[1:], layout: os.Getenv(layoutVariable), failed: failed}
+		step := memoryStep{files: args[1:], layout: os.Getenv(layoutVariable), failed: failed, next: next}
 		return runPublish(cmd, opts, args[0], step.open)
 	}
 	return cmd
@@ -44,14 +45,17 @@ func newPublishMemoryCommand() *cobra.Command {
 // memoryStep is one rank's share of a step.
 type memoryStep struct {
 	// files has an inherited descriptor and a path for each, as FD=PATH.
-	files          []string
-	layout, failed string
+	files                []string
+	layout, failed, next string
 }
 
 func (m memoryStep) open(ctx context.Context, part source.Part) (o offer, err error) {
 	o = offer{folder: true, confirm: func(context.Context, *releaseReport) error { return nil }, close: func() {}}
 	if m.failed != "" {
 		o.shards = source.FailedPart(m.failed)
+		return o, nil
+	}
+	if o.shards.Next = m.next; m.next != "" {
 		return o, nil
 	}
 	for _, argument := range m.files {

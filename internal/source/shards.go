@@ -25,6 +25,8 @@ type Shards struct {
 	Attempt int `json:"attempt,omitzero" cbor:"5,keyasint,omitzero"`
 	// Failed is set by FailedPart.
 	Failed string `json:"failed,omitempty" cbor:"6,keyasint,omitempty"`
+	// Next, if set, stands for no part. It says that the rank which has this one has a later tag of the name waiting behind it.
+	Next string `json:"next,omitempty" cbor:"7,keyasint,omitempty"`
 }
 
 // FailedPart stands for a rank that has failed, and only tells the others why. It names a shard that no release can have, so a daemon

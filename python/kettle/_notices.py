@@ -1,4 +1,4 @@
-"""Telling the other ranks that this rank's part of a step has failed.
+"""Telling the other ranks that this rank's part of a step has failed, or is queued.
 
 They would otherwise wait for that part for ever.
 """
@@ -6,6 +6,7 @@ They would otherwise wait for that part for ever.
 import math
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from kettle._command import running
@@ -15,6 +16,8 @@ EXIT_PATIENCE = 10
 """For how many seconds a program that has ended goes on telling the other ranks."""
 MAX_NOTICES = 16
 """How many failures of one series are being told at a time, each by a command."""
+QUEUE_PATIENCE = 1
+"""For how many seconds a step waits behind another before the site is told."""
 MAX_REASON = 300
 """How many characters of an error the other ranks get."""
 
@@ -76,6 +79,25 @@ class Notices:
         for old in [*self._standing][:-MAX_NOTICES]:
             self._withdraw(old)
         notice.post()
+
+    def queue(self, first: str, later: str, waits: Callable[[float], bool]) -> None:
+        """Have the first step fail, if other ranks have skipped it for the later one.
+
+        `waits` says whether the later one is still behind it after so many seconds.
+        """
+        command = "publish-memory", self._part, f"--next={later.partition('@')[2]}"
+
+        def tell() -> None:
+            if waits(QUEUE_PATIENCE):
+                with (
+                    suppress(OSError),
+                    running(*command, "--", first, tied=True, quiet=True),
+                ):
+                    while waits(QUEUE_PATIENCE):
+                        pass
+
+        with suppress(RuntimeError):  # Python may refuse threads by now.
+            threading.Thread(target=tell, daemon=True).start()
 
     def _withdraw(self, name: str) -> None:
         if notice := self._standing.pop(name, None):

@@ -9,6 +9,7 @@ import os
 import threading
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
+from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any
 
@@ -262,6 +263,14 @@ class _Series:
                 if self.notices:
                     self.notices.post(outer.name, _OVERTAKEN)
         self._copying.append(step)
+        for earlier in self.unfinished[:]:
+            if self.notices and earlier.name != step.name:
+                waits = partial(self._waits_behind, step, earlier)
+                self.notices.queue(earlier.name, step.name, waits)
+
+    def _waits_behind(self, step: Step, earlier: Step, seconds: float) -> bool:
+        earlier._await(seconds)
+        return not earlier.done() and (step in self._copying or step in self.unfinished)
 
     def leave(self, step: Step) -> None:
         with suppress(ValueError):

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -43,6 +44,8 @@ type publishRequest struct {
 	// another release than the daemon, and may outlast an upgrade.
 	Name   string `json:"name"`
 	PartOf string `json:"part_of,omitempty"`
+	// AheadOf takes the place of that for [source.Shards.Next], so that no daemon can take it for an empty part.
+	AheadOf string `json:"ahead_of,omitempty"`
 	// Part and Shards are set for a release in parts.
 	Part   source.Part   `json:"part,omitzero"`
 	Shards source.Shards `json:"shards,omitzero"`
@@ -72,7 +75,9 @@ func (c Client) Publish(ctx context.Context, target source.Target, part source.P
 	waiting func(reason string), confirm func() error,
 ) (Publication, error) {
 	r := publishRequest{addRequest: addRequest{len(files), folder}, Name: target.String(), Part: part, Shards: shards}
-	if part != (source.Part{}) {
+	if shards.Next != "" {
+		r.Name, r.AheadOf = "", r.Name
+	} else if part != (source.Part{}) {
 		r.Name, r.PartOf = "", r.Name
 	}
 	return publication(c.await(ctx, request{Publish: &r}, files, waiting, confirm))
@@ -206,7 +211,7 @@ func (x *exchange) actOnName(ctx context.Context, node Namer, r request, waiting
 		}
 		return node.Alias(ctx, alias, r.Alias.Tag, waiting)
 	case r.Publish != nil && r.Publish.Part != (source.Part{}):
-		if name, err = r.Publish.PartOf, r.Publish.Part.Check(); err != nil {
+		if name, err = cmp.Or(r.Publish.PartOf, r.Publish.AheadOf), r.Publish.Part.Check(); err != nil {
 			return outcome, err
 		}
 	case r.Publish != nil:

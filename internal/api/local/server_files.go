@@ -55,19 +55,25 @@ func (x *exchange) resolve(ctx context.Context, target source.Target, token stri
 	})
 }
 
+// ownTarget parses a caller's target again, which leaves only those that a command line can express.
+func (x *exchange) ownTarget(asked source.Target) (source.Target, error) {
+	target, err := source.ParseTarget(asked.String())
+	if err != nil {
+		return target, err
+	}
+	target = target.Stating(source.StatedDigest(asked.URL))
+	target.Confined = target.Origin() != source.HubOrigin && (asked.Confined || !x.fromOperator()) // An operator may be asking for someone else.
+	target.Glance = target.Origin() == source.HTTPOrigin && asked.Glance
+	return target, nil
+}
+
 func (x *exchange) pull(ctx context.Context, asked resolveRequest) error {
-	target, token, begun := asked.Target, asked.Token, asked.Begun
-	// Parsing again leaves only the targets that a command line can express.
-	confined := target.Confined || !x.fromOperator() // An operator may be asking for someone else.
-	digest, glance := source.StatedDigest(target.URL), target.Glance
-	target, err := source.ParseTarget(target.String())
+	token := asked.Token
+	target, err := x.ownTarget(asked.Target)
 	if err != nil {
 		return err
 	}
-	target = target.Stating(digest)
-	target.Confined = target.Origin() != source.HubOrigin && confined
-	target.Glance = target.Origin() == source.HTTPOrigin && glance
-	listing, remembered, checkChoice, err := x.resolveOrOwn(ctx, target, token, begun)
+	listing, remembered, checkChoice, err := x.resolveOrOwn(ctx, target, token, asked.Begun)
 	if err != nil && asked.Reopens {
 		listing, err = x.reopen(ctx, target, err)
 		checkChoice = func([]source.Entry) error { return nil }
@@ -81,14 +87,9 @@ func (x *exchange) pull(ctx context.Context, asked resolveRequest) error {
 	}
 	defer release()
 	x.tellListing(ctx, &Resolved{x.withRoots(listing), remembered, x.maySpare(listing)}, asked.FilesApart)
-	r, err := x.next(ctx)
-	var step *files.Step
-	if err == nil && r.Spare != nil {
-		if step, err = x.spare(ctx, listing, r); err != nil {
-			return err
-		}
+	r, step, err := x.nextChoice(ctx, listing)
+	if step != nil {
 		defer step.Close()
-		r, err = x.next(ctx)
 	}
 	defer closeIfAny(r.file)
 	if err != nil {

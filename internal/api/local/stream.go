@@ -37,14 +37,18 @@ func (x *exchange) maySpare(listing source.Listing) bool {
 	return streams && listing.Published != nil
 }
 
-// spare carries out [Pull.Spare].
-func (x *exchange) spare(ctx context.Context, listing source.Listing, r received) (*files.Step, error) {
-	closeIfAny(r.file)
-	entries, err := chosen(r.Spare, listing)
-	if err != nil || !x.maySpare(listing) {
-		return nil, errUnexpected
+// nextChoice returns the request that follows a listing. If [Pull.Spare] comes first, it also returns a step, even with an error.
+func (x *exchange) nextChoice(ctx context.Context, listing source.Listing) (r received, step *files.Step, err error) {
+	if r, err = x.next(ctx); err != nil || r.Spare == nil {
+		return r, nil, err
 	}
-	return x.node.(Streamer).SpareStep(ctx, listing, entries), nil
+	entries, err := chosen(r.Spare, listing)
+	if err != nil || r.file != nil || !x.maySpare(listing) {
+		return r, nil, errUnexpected
+	}
+	step = x.node.(Streamer).SpareStep(ctx, listing, entries)
+	r, err = x.next(ctx)
+	return r, step, err
 }
 
 // receiveMemory takes the message that follows the beginning of a stream, and returns its descriptor. It runs on the reader.

@@ -80,6 +80,8 @@ func (ms *meetings) attend(call wire.PartCall, now time.Time) (wire.PartReply, e
 	case call.Withdrawn && call.Shards.Failed != "":
 		ms.byTag[tag] = m
 		return m.hearFailure(call, now), nil
+	case call.Withdrawn && call.Shards.Next != "":
+		return m.hearNext(call, ms.byTag[source.Target{Repo: tag.Repo, Revision: call.Shards.Next}]), nil
 	case call.Withdrawn:
 		if own != nil {
 			m.remove(call.Part)

@@ -38,6 +38,9 @@ func (s *Service) PublishPart(ctx context.Context, target source.Target, part so
 	if shards.Failed != "" {
 		return Outcome{}, s.announceFailure(ctx, target, part, shards)
 	}
+	if shards.Next != "" {
+		return Outcome{}, s.announceNext(ctx, target, part, shards.Next)
+	}
 	p := &participant{
 		Service: s, target: target, files: files, shards: shards, waiting: waiting, began: time.Now(),
 		call: wire.PartCall{Name: target.Repo, Tag: target.Revision, Part: part, Sum: source.Listing{Files: files}.Sum()},

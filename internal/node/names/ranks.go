@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/registry"
@@ -71,4 +72,65 @@ func (m *meeting) hearFailure(call wire.PartCall, now time.Time) wire.PartReply 
 		}
 	}
 	return reply
+}
+
+// A rank publishes the steps of a name in order. If a signal has all ranks save a last step while they are one call apart, the rank that is
+// ahead queues that step behind one which the others never begin. So a rank says what it has queued, and the step that was skipped fails.
+
+// skipTime is how long two ranks must have waited at different tags. It rules out the parts of a run that has died.
+const skipTime = memberTimeout
+
+// announceNext is PublishPart for [source.Shards.Next]. It lasts until ctx ends.
+func (s *Service) announceNext(ctx context.Context, target source.Target, part source.Part, next string) error {
+	if _, err := source.ParseNewTag(target.Repo + "@" + next); err != nil {
+		return err
+	}
+	// An earlier release's coordinator takes this for the withdrawal of a part that is not there.
+	call := wire.PartCall{Name: target.Repo, Tag: target.Revision, Part: part, Withdrawn: true, Shards: source.Shards{Next: next}}
+	for {
+		// The other rank may instead have finished the step, of which this machine has yet to hear.
+		if reply, _ := s.routePart(ctx, call); len(reply.Missing) > 0 && s.isUnbound(ctx, target) {
+			failing := call
+			failing.Problem = errcode.New(rankFailed, "the rank with part %d/%d has skipped %s and gone on to %s, so this part does not wait for it",
+				reply.Missing[0], part.Count, target, next)
+			_, _ = s.routePart(ctx, failing) // If it is lost, it is sent again.
+		}
+		if !pause(ctx, beatPause, nil) {
+			return ctx.Err()
+		}
+	}
+}
+
+// isUnbound reports whether a tag is not published, by the word of every site that answers.
+func (s *Service) isUnbound(ctx context.Context, target source.Target) (unbound bool) {
+	if _, err := s.withMajority(ctx, func(string) {}); err != nil {
+		return false
+	}
+	s.read(func(t *registry.Table) {
+		unbound = !slices.ContainsFunc(t.Tagged(target.Repo, target.Revision), wire.Binding.Live)
+	})
+	return unbound
+}
+
+// hearNext names as missing a rank that waits at the caller's next meeting, and not at this one. If there is one, the call's problem ends
+// the ranks that wait here. Next may be nil.
+func (m *meeting) hearNext(call wire.PartCall, next *meeting) wire.PartReply {
+	isRank := func(p *waitingPart) bool { return p != nil && p.shards.Attempt > 0 && p.problem == nil }
+	own := m.parts[call.Part]
+	if next == nil || !isRank(own) {
+		return wire.PartReply{}
+	}
+	for part, other := range next.parts {
+		together := min(own.heard.Sub(other.arrived), other.heard.Sub(own.arrived))
+		if part.Count != call.Part.Count || m.parts[part] != nil || !isRank(other) || together < skipTime {
+			continue
+		}
+		for _, p := range m.parts {
+			if isRank(p) {
+				p.problem = call.Problem
+			}
+		}
+		return wire.PartReply{Lacking: 1, Missing: []int{part.Index}}
+	}
+	return wire.PartReply{}
 }
