@@ -17,4 +17,4 @@ An offline client returns whatever `local_dir` has, so the hook compares those f
 
 **The tests.** `TestAnOfflineJobGetsNoOlderCommitFromAFolderThatItsCodeNames` and `TestANameCountsAsAnsweredNoLaterThanItsFirstLookup`.
 
-**A gap in the fix.** An independent test of it found that the comparison passed if the code spelt the name in another case, or if the job held no weights, as under `--stream`. The hook now finds the held folder in any case. A first attempt guessed from the held files' names whether the job streams. A second test showed that guess wrong both ways, so the hook now goes by `KETTLE_STREAM`. In such a job each safetensors file that is not held must have the client's own note of the held commit. A folder that `kettle pull --to` has filled has no such notes, so a job that streams is refused it even if it is right.
+**A gap in the fix.** An independent test of it found that the comparison passed if the code spelt the name in another case, or if the job held no weights, as under `--stream`. The hook now finds the held folder in any case. A first attempt guessed from the held files' names whether the job streams. A second test showed that guess wrong both ways, so the hook now goes by `KETTLE_STREAM`. In such a job each safetensors file that is not held must have the client's own note of the held commit. That [refused a right folder](an-offline-job-was-refused-a-right-folder.md).

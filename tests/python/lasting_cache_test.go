@@ -85,14 +85,30 @@ func TestAnOfflineJobGetsNoOlderCommitFromAFolderThatItsCodeNames(t *testing.T) 
 	}
 	job("refused")
 	const read = "import sys, huggingface_hub as hub; hub.snapshot_download(sys.argv[1], local_dir=sys.argv[2], local_files_only=True)"
-	for name, how := range map[string]string{"Org/Model": "--include=*", "org/model": "--stream"} {
-		if said := m.me.Run(1, "kettle", "run", how, "org/model", "--", m.python, "-c", read, name, local).Stderr; !strings.Contains(said, "not the file") {
-			t.Errorf("a job with %s that asks for %s says %s", how, name, said)
+	partialJobs := func(code int, hows ...string) {
+		t.Helper()
+		for _, how := range hows {
+			flag, name, _ := strings.Cut(how, " ")
+			said := m.me.Run(code, "kettle", "run", flag, "org/model", "--", m.python, "-c", read, name, local).Stderr
+			if code != 0 && !strings.Contains(said, "not the file") {
+				t.Errorf("a job with %s that asks for %s says %s", flag, name, said)
+			}
 		}
 	}
+	const streamed, filtered = "--stream org/model", "--include=*.json org/model"
+	partialJobs(1, "--include=* Org/Model", streamed)
 	m.me.Run(0, "kettle", "pull", "org/model@"+m.later, "--to", local)
 	m.me.Run(0, "kettle", "pull", "org/model@"+m.later, "--cache-dir", m.cache)
 	job("held")
+
+	// These jobs do not hold the weights, and go by their digests.
+	weights := filepath.Join(local, "model.safetensors")
+	m.Must(os.WriteFile(filepath.Join(local, "mine.safetensors"), []byte("an adapter"), 0o644))
+	partialJobs(0, streamed, filtered)
+	m.Must(os.Remove(weights))
+	partialJobs(1, streamed) // The user's own file would take their place.
+	m.Must(os.WriteFile(weights, []byte("123456789"), 0o644))
+	partialJobs(1, streamed, filtered)
 }
 
 func TestAJobsPythonKeepsItsPathAndItsSitecustomize(t *testing.T) {

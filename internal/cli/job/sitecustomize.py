@@ -67,7 +67,7 @@ def move_refs(folder: str, names: "Mapping[str, Any]") -> None:
 
 
 def check_local_dir(call: "Mapping[str, Any]", snapshot: str) -> None:
-    """Raise if local_dir has other bytes than those that the job holds.
+    """Raise if local_dir has other bytes than those of the commit that the job holds.
 
     A client that is offline returns whatever is there.
     """
@@ -79,13 +79,17 @@ def check_local_dir(call: "Mapping[str, Any]", snapshot: str) -> None:
         return {os.path.relpath(path, folder) for path in found}
 
     local_dir = os.path.expanduser(str(call["local_dir"]))
-    streams = bool(os.environ.get("KETTLE_STREAM"))  # It holds no weights to compare.
+    commit, listed = os.path.basename(snapshot), listed_files(snapshot)
     if call.get("filename"):
         paths = [os.path.join(call.get("subfolder") or "", call["filename"])]
     else:
-        names = files_in(snapshot)
-        if streams:
-            names.update(n for n in files_in(local_dir) if n.endswith(".safetensors"))
+        names, local_names = files_in(snapshot), files_in(local_dir)
+        names.update(local_names.intersection(listed))
+        # Where the commit's weights are missing, a loader would take any others.
+        missing = set(listed) - names
+        is_partial = not listed or any(n.endswith(".safetensors") for n in missing)
+        if is_partial and os.environ.get("KETTLE_STREAM"):
+            names.update(n for n in local_names if n.endswith(".safetensors"))
         paths = importlib.import_module("huggingface_hub.utils").filter_repo_objects(
             names,
             allow_patterns=call.get("allow_patterns"),
@@ -96,13 +100,43 @@ def check_local_dir(call: "Mapping[str, Any]", snapshot: str) -> None:
         if os.path.isfile(held):
             right = os.path.isfile(local) and filecmp.cmp(held, local, shallow=False)
         else:
-            commit = os.path.basename(snapshot)
-            right = not streams or noted_commit(local_dir, path) == commit
+            right = noted_commit(local_dir, path) == commit or (
+                path in listed and has_digest(local, listed[path])
+            )
         if not right:
             raise OSError(
                 local + " is not the file that this job holds, and the hub's client "
                 "is offline; read it from KETTLE_PATH, or let the client go online"
             )
+
+
+def listed_files(snapshot: str) -> "dict[str, Any]":
+    """Return the size and the digest of each file of a commit, held or not, by path."""
+    import json
+
+    snapshots, commit = os.path.split(snapshot)
+    tree = os.path.join(os.path.dirname(snapshots), "trees", commit + ".json")
+    try:
+        with open(tree, encoding="utf-8") as file:
+            return dict(json.load(file)["files"])
+    except OSError:  # There is none for a commit with a file that has no digest.
+        return {}
+
+
+def has_digest(path: str, listed: "Mapping[str, Any]") -> bool:
+    import hashlib
+
+    if not os.path.isfile(path) or os.path.getsize(path) != listed["size"]:
+        return False
+    if "lfs_sha256" in listed:
+        digest, want = hashlib.sha256(), listed["lfs_sha256"]
+    else:
+        header = "blob " + str(listed["size"]) + "\0"
+        digest, want = hashlib.sha1(header.encode()), listed["blob_id"]
+    with open(path, "rb") as file:
+        for block in iter(lambda: file.read(1 << 20), b""):
+            digest.update(block)
+    return bool(digest.hexdigest() == want)
 
 
 def noted_commit(local_dir: str, path: str) -> str:
