@@ -17,3 +17,7 @@ The hard part was not to report too soon: with room for two steps, the third alw
 
 The watcher tells its daemon by keeping a call open, so the report ends with the watcher, and needs no timer. That makes the machine not ready. The chart's services include such machines, so pods keep their endpoint. But a rolling
 upgrade waits there, and any user of the machine can cause that.
+
+**Behind a filter.** No fix is possible there. A filter such as `jq` takes each line at once, and no process can change what another has read. All that is left is to write later, or to spoil the line's folder.
+But to `watch`, a filter before a busy reader is the same as a direct reader that has taken the line, is done with it, and asks for the next: in both, the pipe is empty and has a blocked reader.
+So to write later would keep steps from every direct reader, and to remove the folder would take it from a program that is loading it. Only the last reader can say that it is ready, and `kettle.watch` and a direct `read` do.

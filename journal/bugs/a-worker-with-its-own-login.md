@@ -17,3 +17,9 @@ that was killed whole keeps its hold for a week, or until `kettle unhold`.
 
 **Tests.** `TestAWorkerThatHasLeftItsJobsKeyringKeepsItsFiles`. `TestAWorkerWithALoginOfItsOwnKeepsItsFilesThoughTheRestOfItsJobIsKilled`
 shows what is left.
+
+**A second attempt.** The guard now reads the newest process ID from `/proc/loadavg` every 10 ms, and looks only at the IDs that are new. With a real `su -`, and everything else killed as soon as the worker had printed a line,
+the worker kept its files in 10 runs of 10, against 3 of 10 before, on a machine with a load of over 100. It costs each job 100 short reads a second (`TestAGlanceFindsANewWorkerAndASurveyForgetsAnEndedOne`).
+
+The window cannot be closed. The guard would have to hear of a fork before the child runs. `ptrace` and a seccomp listener do that, and both take away the privileges that `su` and `sudo` need; the kernel's process events need root, and come afterwards.
+Nor can the node look afterwards: its sandbox hides other users' processes, and to count any new process ID as a survivor would keep the room of every killed job from the next one.

@@ -28,6 +28,13 @@ func processes() (pids []int) {
 	return pids
 }
 
+// newestProcess returns the ID that was last given to a process or a thread, or 0.
+func newestProcess() int {
+	load, _ := os.ReadFile("/proc/loadavg") // It ends with that.
+	pid, _ := strconv.Atoi(string(bytes.TrimSpace(load[bytes.LastIndexByte(load, ' ')+1:])))
+	return pid
+}
+
 func parentOf(pid int) (parent int, ok bool) {
 	stat, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat") // "PID (NAME) STATE PARENT ..."
 	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])

@@ -17,6 +17,8 @@ func ownProgram() (string, error) { return os.Executable() }
 
 func processes() []int { return nil }
 
+func newestProcess() int { return 0 }
+
 func parentOf(int) (parent int, ok bool) { return 0, false }
 
 func systemSignals() []os.Signal { return nil }

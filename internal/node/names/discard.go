@@ -26,11 +26,12 @@ func (c *copies) discard(ctx context.Context, ended []endedCopy) {
 	ended, c.spared = append(ended, c.spared...), nil
 	c.mu.Unlock()
 	var due []wire.Binding
-	latest := map[string][]wire.Binding{}
+	latest, isDue := map[string][]wire.Binding{}, map[uint64]bool{}
 	for _, e := range ended {
 		var live, retired bool
+		key := registry.Key(e.binding)
 		c.service.read(func(t *registry.Table) {
-			now, _ := t.Get(registry.Key(e.binding))
+			now, _ := t.Get(key)
 			live, retired = now.Live(), t.Retired(now)
 			if name := e.binding.Name; retired && latest[name] == nil {
 				latest[name] = t.Named(name)
@@ -42,8 +43,8 @@ func (c *copies) discard(ctx context.Context, ended []endedCopy) {
 			c.mu.Lock()
 			c.spared = append(c.spared, e)
 			c.mu.Unlock()
-		case !slices.ContainsFunc(due, func(b wire.Binding) bool { return registry.Key(b) == registry.Key(e.binding) }): // It may be in shares.
-			due = append(due, e.binding)
+		case !isDue[key]: // It may be in shares.
+			due, isDue[key] = append(due, e.binding), true
 		}
 	}
 	if len(due) > 0 {

@@ -55,7 +55,7 @@ const (
 	// maxOrders bounds the copies that a coordinator has made or trimmed in one round.
 	maxOrders = 8
 	// A keeper removes up to maxDiscards releases in one go, or about maxDiscardedFiles files.
-	maxDiscards, maxDiscardedFiles = 256, 2048
+	maxDiscards, maxDiscardedFiles = 64, 2048
 	// maxSample is how many nodes stand for a site: as spare keepers, and to ask for its namespaces.
 	maxSample = 4
 )

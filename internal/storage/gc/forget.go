@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -29,14 +30,14 @@ func (g *Collector) forgetEvicted() error {
 	if g.cfg.Published == nil {
 		return nil
 	}
-	named := map[source.Key]bool{}
+	named, isOrdered := map[source.Key]bool{}, g.orderedListings()
 	for item := range g.cfg.Catalog.WithSums(func(sum manifest.Hash) bool { return len(g.cfg.Published.Titles(sum)) > 0 }) {
 		left := slices.DeleteFunc(source.Keys(item.Files), func(key source.Key) bool { return !g.cfg.Store.Has(key) })
 		needed := item.Origin() != source.NoOrigin || item.Added() || len(left) == len(item.Files)
 		for _, key := range left {
 			needed, named[key] = needed || !named[key], true
 		}
-		if needed || g.isOrdered(item) {
+		if needed || isOrdered(item) {
 			continue
 		}
 		if err := g.cfg.Catalog.Forget(item); err != nil {
@@ -46,8 +47,15 @@ func (g *Collector) forgetEvicted() error {
 	return nil
 }
 
-// isOrdered reports whether a listing may be that by which an ordered identifier is pulled.
-func (g *Collector) isOrdered(item catalog.Item) bool {
-	releases, err := g.published()
-	return err != nil || slices.ContainsFunc(releases, func(r inventory.Release) bool { return r.ByIdentifier && item.Has(r.OrderedAs) })
+// orderedListings returns a function that reports whether a listing may be that by which an ordered identifier is pulled. It looks at the
+// kept releases once, since a keeper may have thousands. The caller is on duty, which a new order waits for.
+func (g *Collector) orderedListings() (isOrdered func(catalog.Item) bool) {
+	ordered := sync.OnceValues(func() ([]inventory.Release, error) {
+		releases, err := g.published()
+		return slices.DeleteFunc(slices.Clone(releases), func(r inventory.Release) bool { return !r.ByIdentifier }), err
+	})
+	return func(item catalog.Item) bool {
+		releases, err := ordered()
+		return err != nil || slices.ContainsFunc(releases, func(r inventory.Release) bool { return item.Has(r.OrderedAs) })
+	}
 }

@@ -52,3 +52,40 @@ func TestTheListingOfAPublishedVersionGoesWithItsLastOwnFile(t *testing.T) {
 }
 
 func (versions) Protection(source.Key) storage.Protection { return storage.Unprotected }
+
+// countedLooks has only tags that have ended, and counts the looks at the kept releases.
+type countedLooks struct {
+	versions
+	looks *int
+}
+
+func (c countedLooks) Kept() ([]inventory.Release, error) {
+	*c.looks++
+	return nil, nil
+}
+
+func (countedLooks) Titles(sum manifest.Hash) []inventory.Title {
+	return []inventory.Title{{Name: "team/policy", Version: sum.String()}}
+}
+
+func TestADiscardLooksAtTheKeptReleasesNoMoreForManySteps(t *testing.T) {
+	var looks int
+	onMachine(t, gc.Config{Published: countedLooks{looks: &looks}}, func(t *testing.T, m *machine) {
+		discard := func(names ...string) int {
+			var sums []manifest.Hash
+			for _, name := range names {
+				m.store(name)
+				step := source.Listing{Files: []source.Entry{{Path: "w", Key: m.key(name), Root: manifest.Hash{1}}}}
+				check(m.cfg.Catalog.Save(source.Target{}, step, nil))
+				sums = append(sums, step.Sum())
+			}
+			looks = 0
+			check(m.Discard(t.Context(), sums))
+			m.wantListings()
+			return looks
+		}
+		if one, many := discard("a"), discard("b", "c", "d", "e"); many != one {
+			t.Errorf("it has looked %d times for one step, and %d times for four", one, many)
+		}
+	})
+}

@@ -176,8 +176,9 @@ func (c *chore) forget(items iter.Seq[catalog.Item], match func(inventory.Releas
 	if c.request.DryRun {
 		return nil
 	}
+	isOrdered := c.orderedListings()
 	for item := range items {
-		if !slices.ContainsFunc(c.releasesOf(item), func(r inventory.Release) bool { return !match(r) }) && !c.isOrdered(item) {
+		if !slices.ContainsFunc(c.releasesOf(item), func(r inventory.Release) bool { return !match(r) }) && !isOrdered(item) {
 			if err := c.cfg.Catalog.Forget(item); err != nil {
 				return err
 			}
