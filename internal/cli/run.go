@@ -166,6 +166,9 @@ func runJob(cmd *cobra.Command, opts runOptions, targets, command []string) erro
 		data, _ := vfs.Abs(settings.Data) // The pulls have found it.
 		variables = append(variables, "KETTLE_DATA="+data)
 	}
+	if opts.stream {
+		defer spareSteps(context.WithoutCancel(cmd.Context()), settings, holds, opts.request.Filter)()
+	}
 	variables = slices.Concat(variables, job.StreamVariables(holds, targets, opts.request.Filter, opts.stream), []string{tags.Variable()})
 	if token := opts.hub.token; token != "" && origin.Token() == "" { // The job's endpoint gives a private release only to that token.
 		variables = append(variables, "HF_TOKEN="+token)

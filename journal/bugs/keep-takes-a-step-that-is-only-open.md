@@ -17,6 +17,7 @@ That replaces the list of files that had been read. The command now notices a re
 | Let `open` wait until the holders have answered | A paused holder would delay every `open`, and a step could still be retired between the lookup and the answer. |
 
 **The same mistake elsewhere.** Python closed its stream when a pass was cut short, and closed an old stream before it had opened the next. It now starts a replacement at once in the first case, and closes the old one last in the second.
+`kettle run --stream` held nothing of the weights while its engine started. It now keeps a stream open that reads nothing.
 
 **What is left.** A step that is retired in the few milliseconds between its lookup and the report fails loudly. A release that reads nothing for ten minutes stops counting, so that a forgotten one holds no room for good.
 

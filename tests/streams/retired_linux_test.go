@@ -29,11 +29,13 @@ func TestARetiredStepStaysForAsLongAsItIsOpen(t *testing.T) {
 		// idle is how long the worker rests before its step is retired.
 		idle    time.Duration
 		restart bool
+		inJob   bool
 	}{
 		"only opened":             {tensors: never, options: []string{"--pause-when-open"}},
 		"only opened, restarted":  {tensors: never, options: []string{"--pause-when-open"}, restart: true},
 		"half read, restarted":    {tensors: 1, restart: true},
 		"read again with tensors": {tensors: 1, options: []string{"--again"}},
+		"not yet opened in a job": {tensors: never, inJob: true},
 		// A stream's files stay in use for 5 s after its end.
 		"after an early break": {tensors: never, options: []string{"--peek", "--pause-when-open"}, idle: 6 * time.Second},
 	} {
@@ -41,8 +43,13 @@ func TestARetiredStepStaysForAsLongAsItIsOpen(t *testing.T) {
 			s := newSite(t, 0, nil)
 			publisher := s.publish()
 			worker, step := s.joinAsWorker(), s.stored(publisher)
+			if c.inJob {
+				s.launcher = []string{"kettle", "run", "--stream", s.target, "--"}
+			}
 			l := s.begin(worker, c.tensors, c.options...)
-			l.step()
+			if !c.inJob {
+				l.step()
+			}
 			time.Sleep(c.idle)
 			s.retire(publisher) // That ends once the publisher has removed what it does not spare.
 			isStored := func(path string) bool { return slices.Contains(s.stored(publisher), path) }

@@ -40,6 +40,8 @@ type site struct {
 	target string
 	// token is what the users have.
 	token string
+	// launcher, if set, is the command under which loaders begin.
+	launcher []string
 }
 
 // newSite starts some machines that have the model. Change, if set, changes its repository.
@@ -118,7 +120,8 @@ type loader struct {
 
 // begin returns a loader that is about to open the model.
 func (s *site) begin(n *cluster.Node, tensors int, options ...string) *loader {
-	cmd := s.on(n).Command(s.python, append([]string{s.script("load.py"), s.target, s.folder, "--pause", fmt.Sprint(tensors)}, options...)...)
+	command := slices.Concat(s.launcher, []string{s.python, s.script("load.py"), s.target, s.folder, "--pause", fmt.Sprint(tensors)}, options)
+	cmd := s.on(n).Command(command[0], command[1:]...)
 	input, err := cmd.StdinPipe()
 	s.Must(err)
 	output, err := cmd.StdoutPipe()

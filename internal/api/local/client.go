@@ -26,7 +26,7 @@ type Client struct {
 	// Plan must be set by a command that repeats a call after ErrUnreachable, and stay the same for all its calls. They fill it in,
 	// and so take effect once.
 	Plan *plan.Plan
-	// Reopens is set by a stream that looks up a commit which it has opened before. That succeeds although --keep has retired the commit.
+	// Reopens is set by a stream that looks up a commit which it or its job has opened before. That succeeds although --keep has retired the commit.
 	Reopens bool
 }
 

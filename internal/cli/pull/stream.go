@@ -145,7 +145,7 @@ func (s *Stream) resolve(ctx context.Context, p *Pull, node local.Client) (_ *lo
 	if s.opened != nil {
 		s.plan(p)
 	}
-	node.Reopens = s.opened != nil || s.Commit != ""
+	node.Reopens = cmp.Or(p.plan.Commit, p.request.Commit) != "" // by an earlier stream, or by the job
 	remote, err := p.resolve(ctx, node)
 	if err != nil && p.isDropped(err) {
 		return nil, nil, errcode.New(errcode.Changed, "%s meant commit %s, which has since been unpublished or dropped; "+
