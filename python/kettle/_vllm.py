@@ -31,6 +31,8 @@ from kettle._vllm_folder import show_shards
 _JOINED_EXPERTS = ".experts.gate_up_proj", ".experts.down_proj", ".mlp.gate.weight"
 """How transformers names the experts of a layer and their router, in a state dict."""
 _EXPERT = re.compile(r"(?<=\.experts\.)[0-9]+(?=\.)")
+_OTHER_HALF = {"w1": "w3", "w3": "w1", "gate_proj": "up_proj", "up_proj": "gate_proj"}
+"""The names of the two projections that a gated expert has in one parameter."""
 
 
 @register_model_loader("kettle")
@@ -208,17 +210,21 @@ def _unloaded(model: Any, is_quantized: bool) -> list[str]:
 
 
 def _few_experts(model: Any, names: Iterable[str]) -> list[str]:
-    """Return the tensors that only some experts have.
+    """Return the tensors that only some experts have, and the halves that all lack.
 
-    A layer's experts share their parameters, so vLLM takes one expert for all.
+    A layer's experts share their parameters, so vLLM takes one tensor for all of one.
     """
-    configs = [getattr(layer, "moe_config", None) for layer in model.modules()]
-    needed = min(
-        (c.num_logical_experts for c in configs if isinstance(c, FusedMoEConfig)),
-        default=0,
-    )
+    found = (getattr(layer, "moe_config", None) for layer in model.modules())
+    configs = [config for config in found if isinstance(config, FusedMoEConfig)]
+    needed = min((config.num_logical_experts for config in configs), default=0)
     counts = Counter(_EXPERT.sub("*", name) for name in names if _EXPERT.search(name))
-    return [name for name, count in counts.items() if count < needed]
+    lacking = [name for name, count in counts.items() if count < needed]
+    if configs and all(config.is_act_and_mul for config in configs):
+        projections = {name.rpartition(".")[0] for name in counts}
+        for start, _, own in (name.rpartition(".") for name in sorted(projections)):
+            if own in _OTHER_HALF and f"{start}.{_OTHER_HALF[own]}" not in projections:
+                lacking.append(f"{start}.{_OTHER_HALF[own]}")
+    return lacking
 
 
 WeightTransferEngineFactory.register_engine("kettle", KettleWeightTransferEngine)

@@ -42,6 +42,13 @@ LACKS = {
     ),
 }
 """Steps of the Llama, the tensors that each lacks, and vLLM's names for those."""
+EXPERTS_LACK = {
+    "no-gate": (r"\.w1\.", "layers.0.block_sparse_moe.experts.*.w1"),
+    "no-down": (r"\.w2\.", "routed_experts.w2_weight"),
+    "no-up": (r"\.w3\.", "layers.0.block_sparse_moe.experts.*.w3"),
+    "no-last-up": (r"layers\.1\..*\.w3\.", "layers.1.block_sparse_moe.experts.*.w3"),
+}
+"""Steps of the Mixtral, the projection that every expert lacks, and the error's words."""
 action, folder = sys.argv[1], Path(sys.argv[2])
 
 
@@ -93,6 +100,9 @@ def save():
     state = load_file(folder / "experts/model.safetensors")
     short = {n: state[n] for n in state if "experts.1." not in n}
     publish(short, "team/experts@short", "experts")
+    for tag, (lack, _) in EXPERTS_LACK.items():
+        short = {n: state[n] for n in state if not re.search(lack, n)}
+        publish(short, f"team/experts@{tag}", "experts")
 
 
 def same(a, b):
@@ -251,6 +261,11 @@ def updates():
     update = serve("team/experts")
     fails("save_pretrained", update, "team/experts@state")
     fails("lacks", update, "team/experts@short")
+    # A reload by layers names the parameters, and a direct one the tensors.
+    by_layers = os.environ.get("VLLM_RELOAD_MODE") == "layerwise"
+    for tag, (_, tensor) in EXPERTS_LACK.items():
+        words = "routed_experts.w13_weight" if by_layers else tensor
+        fails(words, update, f"team/experts@{tag}")
     assert same(update("team/experts@files"), want["experts"])
 
 
