@@ -30,4 +30,8 @@ origin's answer. A ref that another program wrote during a long job stays.
 
 **What is left.** `python -I`, a launcher that replaces `PYTHONPATH`, other languages, and a user with no cache folder behave as before. That is a known issue, `TestAnIsolatedPythonLeavesNoOldCommitAsMain`.
 
+No fix from outside such a process is possible. A recording of huggingface_hub 1.32 under `python -I` shows the same requests, header for header, whether it uses the job's cache or one that its code names. So the endpoint must give both one answer.
+With the job's cache, that has to be the held commit, and the client saves that answer as its ref. A `.pth` file in Kettle's Python package would reach some of these processes, but only where that package is installed,
+and by running code that the environment selects, which is what `-I` asks Python not to do.
+
 **Cost.** Each Python process of a job imports one small file and `json`.

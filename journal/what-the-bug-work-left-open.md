@@ -16,8 +16,8 @@ Independent tests of b7b3db12 found 27 bugs beyond the known ones. Tests of the 
 | Spot machines | With the lasting site full, a release stays on spot machines and `status` gives no warning. A spot machine's drain can end on other spot machines while that site is cut off. |
 | An alias against `--keep` | A link that works one way, or a cut during a slow commit, can still race them. The alias's previous tag is then spared. |
 | Access | The hub's and S3's proofs still accept a `HEAD`. Streams from a holder that has just resumed do not wait until it has heard what turned private. |
-| Unfinished files | A safetensors writer that rests for seconds can give exit 8 in place of a wait. A cut checkpoint that is neither safetensors nor zip passes for whole. |
-| Engines | A vLLM update that lacks one projection in every expert is probably accepted. No GPU, quantized model or engine on several ranks has been run. |
+| Unfinished files | A safetensors writer that rests for seconds can give exit 8 in place of a wait. |
+| Engines | No GPU, quantized model or engine on several ranks has been run. |
 | A stream's pages | A caller that punches a hole between the check and the write charges the daemon for that write. |
 
 The tests of real daemons ran whole only a few times, so rare failures may remain.

@@ -161,7 +161,7 @@ type draftsHost struct{ *Node }
 
 // MakeRoom implements drafts.Host.
 func (n draftsHost) MakeRoom(ctx context.Context, files []source.Key) error {
-	release, err := keptStore(n).Reserve(ctx, files, nil, false)
+	release, err := keptStore(n).Reserve(ctx, files, nil, nil)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -44,7 +46,7 @@ type importManner struct {
 	part      source.Part
 	// show is told the progress every second.
 	show func(percent int64)
-	// waiting, if set, is told why there is no room yet.
+	// waiting is set for a publish, which waits for as long as other machines read the files that would make its room.
 	waiting func(reason string)
 }
 
@@ -205,6 +207,7 @@ func (p *importPlan) reserve(ctx context.Context, how importManner) (_ *storage.
 		switch {
 		case err != nil:
 			return nil, nil, err
+		case unchanged && how.waiting != nil && errors.Is(refusal, gc.ErrReadByPeers): // That refusal came after a wait.
 		case unchanged && (!twinUnderWay || time.Now().After(deadline)):
 			return nil, nil, refusal
 		case unchanged:

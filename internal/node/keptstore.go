@@ -35,17 +35,12 @@ func (n keptStore) Has(files []source.Entry) bool {
 }
 
 // Reserve implements keep.Store.
-func (n keptStore) Reserve(ctx context.Context, keys []source.Key, yielding []inventory.Release, irreplaceable bool,
-) (release func(), err error) {
+func (n keptStore) Reserve(ctx context.Context, keys []source.Key, yielding []inventory.Release, waiting func(reason string),
+) (release func(), _ error) {
 	if err := n.collector.Await(ctx); err != nil {
 		return nil, err
 	}
-	var room *storage.Reservation
-	if need := (storage.Need{Files: keys}); irreplaceable { // Such a copy has no rivals.
-		room, err = n.collector.ReserveIrreplaceable(ctx, need, nil)
-	} else {
-		room, err = n.collector.Reserve(ctx, need, yielding...)
-	}
+	room, err := n.collector.ReserveSaying(ctx, storage.Need{Files: keys}, waiting, yielding...)
 	if err != nil {
 		return nil, err
 	}

@@ -267,7 +267,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.orders = openOrders(n)
-	n.openCollector(files)
+	n.openCollector(files, readers.Machines)
 	n.relistOrdered()
 	n.openReading(readers)
 	messages := n.openInbox(fromLinks)
@@ -329,11 +329,11 @@ func (n *Node) startCore(roster membership.Record) {
 }
 
 // openCollector makes the collector, and tells the other parts what may not be removed.
-func (n *Node) openCollector(files *storage.Store) {
+func (n *Node) openCollector(files *storage.Store, streamers func() []wire.Addr) {
 	cfg := n.cfg
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: n.catalog, Log: cfg.Log, FS: cfg.disk(),
-		Published: keptForFleet{n.keeper, n.names}, Meaning: n.meaning, Closed: n.listings.Closed, Drained: n.names.Drained,
+		Published: keptForFleet{n.keeper, n.names}, Meaning: n.meaning, Closed: n.listings.Closed, Streamers: streamers, Drained: n.names.Drained,
 		Unbound: n.listings.Unsettled,
 	}, collectorHost{n.transfer.ForCollector(), n.listings, n.calls})
 }

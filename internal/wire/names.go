@@ -330,7 +330,11 @@ type KeepReply struct {
 	Crowded bool `cbor:"3,keyasint,omitzero"`
 	// InShareOrder is set by a keeper that counts a share's files in [ShareOrder]. The first release with shares did not always.
 	InShareOrder bool `cbor:"4,keyasint,omitzero"`
+	// AwaitsRoom, if set, says which readers hold the room that the copy is waiting for.
+	AwaitsRoom string `cbor:"5,keyasint,omitempty"`
 }
+
+func (r *KeepReply) valid() bool { return short(r.AwaitsRoom) }
 
 // TrimCopy tells a keeper that two others have a binding's files. It asks them itself before it gives its copy up.
 type TrimCopy struct {

@@ -1,4 +1,4 @@
-# A slow stream stalled publishes
+# A slow stream stalled publishes, and no message said so
 
 Found by: an independent test of the fix that made eviction spare streams.
 
@@ -6,19 +6,13 @@ Found by: an independent test of the fix that made eviction spare streams.
 
 **How it showed.** A worker slowly streamed a cached model that nearly filled its holder. A publish that needed room on that holder exited 5 after 45 s, where b7b3db12 took 1 s, and an `add` exited 6. No message named the stream, and one blamed the holder's disk.
 
-**Cause.** Streamed files count as traded, and `freeFromReaders` never overruled the readers of an origin's file. That suits a pull, which ends at its link's pace. A stream goes at its program's pace, and so has no end.
+**Cause.** Streamed files are in use, so the room has to wait. But the reason did not reach the publish: an import said that it was hashing, and a keeper that it had stalled.
 
-**Fix.** Room for files that no origin has (an import, or a keeper's copy) waits 20 s for streams, and then evicts what only streams use. A publish says meanwhile that other machines are reading.
+**Fix.** A request for room says that readers hold it up, and on which machines the streams are. A keeper passes that on in its reply. A publish on the holder waits for as long as that lasts, and no longer gives up after a minute.
 
-| Option | Verdict |
-|---|---|
-| Only name the readers, and wait | Any user's slow program could then stop a trainer's checkpoints for good, to save cache that the hub can replace. |
-| Overrule only if another machine has the file | The case that was found is a last copy. |
-| Overrule streams for pulls too | A cold model that passes through a small store would be evicted under the streams that it was fetched for. |
-| Overrule neighbours' pulls too | That has cost 1.85 copies from the origin; see [the slow reader](a-slow-reader-kept-the-next-steps-room.md). |
+**An attempt that was taken back.** In 48a634f1, files that no origin has waited 20 s, and then evicted what only streams used. The publish then succeeded, and a stream with room went on from the origin.
+But a stream with no room failed halfway, and Kettle promises that nothing evicts what a stream is reading. A wait that says whom it is for keeps that promise, and `kettle rm` lets the operator decide otherwise.
 
-The 20 s end before a keeper's copy counts as stalled, so the advice to mend the disk no longer shows.
+**Cost.** A slow stream still holds up a publish on a full holder, which b7b3db12 did not. One more field in a keeper's reply.
 
-**Cost.** If that was the site's last copy, the stream fetches its remaining files from the origin. With no room for those it fails with code 6.
-
-**Tests.** `TestOnlyIrreplaceableFilesTakeTheRoomOfAStream`. `TestAPublishGetsTheRoomOfAStreamedCache` replaces the expected failure, which was content with either the room or the reason, and asks for both.
+**Tests.** `TestARequestSaysWhichStreamsHoldItsRoom`. `TestAPublishNamesTheStreamThatHoldsItsRoomAndOutlastsIt` replaces the expected failure, and also covers a keeper.

@@ -10,6 +10,6 @@ Found by: an independent test of b7b3db12.
 
 **A wrong guess.** Once a survey no longer opened each packed file, I expected the rest to be cheap. A step still cost 12 s.
 
-**What is left.** Retiring 3,000 tags now takes 11 s on an overloaded machine, and holds up another publish for 6 s. Each tag still costs three times what it does among 400. I did not profile that.
+Retiring 3,000 tags then still held up another publish for 6 s, from [another cause](each-forgotten-listing-listed-every-copy.md).
 
 **Test.** `TestADiscardLooksOnlyAtItsOwnFilesAndTheirSharers`.

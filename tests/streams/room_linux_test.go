@@ -1,17 +1,16 @@
 package streams
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
-func TestAPublishGetsTheRoomOfAStreamedCache(t *testing.T) {
+func TestAPublishNamesTheStreamThatHoldsItsRoomAndOutlastsIt(t *testing.T) {
 	t.Parallel()
 	for name, onHolder := range map[string]bool{"on the holder": true, "with the holder as its keeper": false} {
 		t.Run(name, func(t *testing.T) {
@@ -22,30 +21,37 @@ func TestAPublishGetsTheRoomOfAStreamedCache(t *testing.T) {
 			for shard := shards; shard < 2*shards; shard++ { // As large as the model, so every shard has to go.
 				s.Must(os.WriteFile(filepath.Join(step, fmt.Sprintf("model-%d.safetensors", shard)), makeShard(shard), 0o644))
 			}
-			l := s.begin(s.join("--spot", "--memory", "64MiB"), 1)
+			worker := s.joinAsWorker()
+			l := s.begin(worker, 1)
 			l.step()
-			publish := func(timeout string) cluster.Result {
-				wait, ended := s.on(publisher).Start("kettle", "publish", step, "team/policy@one", "--timeout", timeout), make(chan cluster.Result)
-				go func() { ended <- wait() }()
-				for {
-					select {
-					case r := <-ended:
-						return r
-					case <-time.After(4 * time.Second): // A stream that reads nothing loses its files anyway.
-						l.step()
-					}
-				}
-			}
 			if onHolder {
 				publisher = holder
-				if r := publish("10s"); r.Code != 5 || !strings.Contains(r.Stderr, "still reading") {
-					t.Errorf("an impatient publish exits %d: %s", r.Code, r.Stderr)
+			}
+			cmd := s.on(publisher).Command("kettle", "publish", step, "team/policy@one")
+			reports, err := cmd.StderrPipe()
+			s.Must(err)
+			s.Must(cmd.Start())
+			lines := make(chan string)
+			go func() {
+				defer close(lines)
+				for scanner := bufio.NewScanner(reports); scanner.Scan(); {
+					lines <- scanner.Text()
+				}
+			}()
+			for named := false; !named; {
+				select {
+				case line, more := <-lines:
+					if named = strings.Contains(line, "the streams on "+worker.Listen); !more || strings.Contains(line, "mend its disk") {
+						t.Fatalf("the publish has named no stream, and says %q", line)
+					}
+				case <-time.After(2 * time.Second): // A stream that reads nothing loses its files.
+					l.step()
 				}
 			}
-			if r := publish("90s"); r.Code != 0 {
-				t.Errorf("the publish exits %d: %s", r.Code, r.Stderr)
+			finish(0, l) // The worker has no room, so it needs the holder to the end.
+			for range lines {
 			}
-			finish(0, l) // The rest comes from the hub.
+			s.Must(cmd.Wait())
 		})
 	}
 }

@@ -48,6 +48,8 @@ type Attempt struct {
 	held      map[string]int64
 	heldBytes int64
 	reasons   map[string]string
+	// roomReason says which readers hold the room that the attempt is waiting for.
+	roomReason string
 }
 
 // startAttempt runs a source. The caller holds mu.
@@ -106,6 +108,12 @@ func (g *Group) delayRetry(c *keptCopy) {
 // Waiting says why the source is waiting for the list of files. An empty reason ends the wait.
 func (a *Attempt) Waiting(reason string) { a.progress(status.File{Waiting: reason}) }
 
+func (a *Attempt) awaitRoom(reason string) {
+	a.group.mu.Lock()
+	defer a.group.mu.Unlock()
+	a.roomReason = reason
+}
+
 func (a *Attempt) progress(f status.File) {
 	a.group.mu.Lock()
 	defer a.group.mu.Unlock()
@@ -138,8 +146,8 @@ func (a *Attempt) Secure(ctx context.Context, contents *Contents, fetch Fetch, r
 		}
 		defer endTurn()
 	}
-	releaseRoom, err := g.Store.Reserve(ctx, keys, yielding, g.policy.Isolated)
-	if err != nil {
+	releaseRoom, err := g.Store.Reserve(ctx, keys, yielding, a.awaitRoom)
+	if a.awaitRoom(""); err != nil {
 		return err
 	}
 	defer releaseRoom()

@@ -35,8 +35,8 @@ type Store interface {
 	// Has reports whether all of some files are sealed, and free of disk errors. It does no I/O.
 	Has(files []source.Entry) bool
 	// Reserve sets room aside for some files, evicting cache and the yielding releases if that makes them fit.
-	// When it returns, no eviction that began before the call is still under way. Irreplaceable files do not wait long for streams.
-	Reserve(ctx context.Context, keys []source.Key, yielding []inventory.Release, irreplaceable bool) (release func(), _ error)
+	// When it returns, no eviction that began before the call is still under way. Waiting is told of readers that hold it up.
+	Reserve(ctx context.Context, keys []source.Key, yielding []inventory.Release, waiting func(reason string)) (release func(), _ error)
 	// WithRoom calls write, which saves a list of so many files, and again after evicting cache if the disk is full.
 	WithRoom(ctx context.Context, files int, write func() error) error
 

@@ -134,7 +134,7 @@ func (m *machine) Has(some []source.Entry) (has bool) {
 	return has
 }
 
-func (m *machine) Reserve(_ context.Context, _ []source.Key, yielding []inventory.Release, _ bool) (_ func(), err error) {
+func (m *machine) Reserve(_ context.Context, _ []source.Key, yielding []inventory.Release, _ func(string)) (_ func(), err error) {
 	m.locked(func() {
 		if m.full && len(yielding) == 0 {
 			err = errcode.New(errcode.NoSpace, "the disk is full")

@@ -30,8 +30,8 @@ type State struct {
 	LacksRoom bool
 	// Size is that of the files. Held is Size for a whole copy, and otherwise the bytes that the running attempt has seen arrive.
 	Size, Held int64
-	// Waiting is one of the reasons for which the running attempt waits.
-	Waiting string
+	// Waiting is one of the reasons for which the running attempt waits. AwaitsRoom, if set, says which readers hold its room.
+	Waiting, AwaitsRoom string
 
 	// Idle is for how long the copy has made no progress, not counting a wait for its turn to be read. GroupIdle is the same for all
 	// copies of the group together, which share the link and the disk.
@@ -66,7 +66,7 @@ func (g *Group) State(owner Owner) State {
 	if c.whole {
 		s.Held = s.Size
 	} else if c.attempt != nil {
-		s.Held, s.Waiting = c.attempt.heldBytes, c.attempt.firstReason()
+		s.Held, s.Waiting, s.AwaitsRoom = c.attempt.heldBytes, c.attempt.firstReason(), c.attempt.roomReason
 	}
 	return s
 }

@@ -71,6 +71,7 @@ func (s *Service) serveKeep(_ context.Context, _ wire.Link, request *wire.KeepCo
 	if reply.Copy, err = s.copies.keep(*request); request.Measure && reply.Copy == wire.CopyFilling {
 		reply.Held = s.host.Held(s.copies.kept.State(registry.CopyKey(request.Binding)).Files)
 	}
+	reply.AwaitsRoom = s.copies.kept.State(registry.CopyKey(request.Binding)).AwaitsRoom
 	_, reply.Crowded = errors.AsType[crowdedError](err)
 	reply.InShareOrder = true
 	return reply, err

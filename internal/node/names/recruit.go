@@ -50,6 +50,8 @@ type recruiter struct {
 	// steps has what each of those is doing, in the user's words, and said is the last reason that was given.
 	steps map[wire.Addr]string
 	said  string
+	// awaitsRoom has each one's last [wire.KeepReply.AwaitsRoom].
+	awaitsRoom map[wire.Addr]string
 	// gauges has how much of the files each has had.
 	gauges map[wire.Addr]gauge
 	// trial is nil unless a chosen node has a challenger. Challenged are those that have had their turn for one.
@@ -79,7 +81,7 @@ func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting fun
 	return &recruiter{
 		Service: s, binding: b, files: files, size: sizeOf(filesOfShare(b, files)), waiting: waiting, began: time.Now(),
 		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{}, asked: map[wire.Addr]wire.Keeper{}, askedAgain: map[wire.Addr]bool{},
-		steps: map[wire.Addr]string{}, gauges: map[wire.Addr]gauge{}, challenged: map[wire.Addr]bool{},
+		steps: map[wire.Addr]string{}, awaitsRoom: map[wire.Addr]string{}, gauges: map[wire.Addr]gauge{}, challenged: map[wire.Addr]bool{},
 		trials: make(chan struct{}, 1), longLists: make(chan struct{}, longListsAtOnce),
 	}
 }
@@ -131,6 +133,9 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 }
 
 func (r *recruiter) describeStep(addr wire.Addr) string {
+	if reason := r.awaitsRoom[addr]; reason != "" {
+		return fmt.Sprintf("%s, where %s", r.steps[addr], reason)
+	}
 	if percent := 100 * r.gauges[addr].last.held / max(r.size, 1); percent > 0 {
 		return fmt.Sprintf("%s, which has %d%%", r.steps[addr], percent)
 	}
@@ -190,7 +195,7 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 	if request.Measure && reply.Copy == wire.CopyFilling {
 		r.gauges[node.Addr] = r.gauges[node.Addr].with(reading{reply.Held, time.Now()})
 	}
-	switch {
+	switch r.awaitsRoom[node.Addr] = reply.AwaitsRoom; {
 	case err == nil && reply.Copy == wire.CopyStalled:
 		err = errStalled
 	case err == nil && r.handsOver && mayMiscount(reply, r.binding, r.files):
@@ -352,6 +357,9 @@ func (r *recruiter) explain(where string, candidates []wire.Keeper, everyoneAnsw
 	reason := fmt.Sprintf("no other lasting machine answers, and %s needs a second copy; start one, or run `kettle doctor`", r.binding)
 	for _, node := range candidates {
 		err := r.failed[node.Addr].err
+		if readers := r.awaitsRoom[node.Addr]; readers != "" && errors.Is(err, errStalled) {
+			err = errors.New(readers)
+		}
 		if isFull(node) {
 			if full++; node.Addr != candidates[0].Addr {
 				continue // Any other reason says more.

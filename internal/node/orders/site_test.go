@@ -261,7 +261,7 @@ func (m *machine) Get(ctx context.Context, task Task, _ func(string), secure Sec
 	})
 }
 
-func (m *machine) Reserve(_ context.Context, _ []source.Key, yielding []inventory.Release, _ bool) (func(), error) {
+func (m *machine) Reserve(_ context.Context, _ []source.Key, yielding []inventory.Release, _ func(string)) (func(), error) {
 	m.locked(func() { m.yielding = yielding })
 	return func() {}, nil
 }

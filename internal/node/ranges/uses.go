@@ -153,6 +153,19 @@ func (r *Readers) Use(key source.Key) bool {
 	return r.counts[key] > 0
 }
 
+// Machines returns those whose streams are using some file, in order.
+func (r *Readers) Machines() (addrs []wire.Addr) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for addr, last := range r.reports {
+		if len(last.keys) > 0 {
+			addrs = append(addrs, addr)
+		}
+	}
+	slices.SortFunc(addrs, wire.Addr.Compare)
+	return addrs
+}
+
 // hear replaces a machine's report.
 func (r *Readers) hear(from wire.Addr, keys []source.Key) {
 	r.mu.Lock()

@@ -23,7 +23,7 @@ func (h CollectorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 	uses := make([]gc.Use, len(keys))
 	err := h.loop.Call(func() {
 		for i, key := range keys {
-			uses[i] = h.files.wants.use(key)
+			uses[i].Wanted, uses[i].Traded = h.files.wants.use(key)
 		}
 	})
 	if err != nil {
@@ -82,7 +82,7 @@ func (h CollectorHost) Remove(ctx context.Context, key source.Key, force bool) (
 	s := h.files
 	done := make(chan error, 1)
 	s.loop.Post(func() {
-		if use := s.wants.use(key); use.Wanted || use.Traded && !force || !s.loop.core.Close(key) {
+		if wanted, traded := s.wants.use(key); wanted || traded && !force || !s.loop.core.Close(key) {
 			done <- storage.ErrOpen
 			return
 		}

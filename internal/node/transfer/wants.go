@@ -8,7 +8,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/coding"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -58,12 +57,9 @@ func (w *wants) reserve(files []source.Entry, change int) {
 }
 
 // use is like core.Node.Use, but also counts files that are reserved, held back or claimed as wanted, and streamed ones as traded.
-func (w *wants) use(key source.Key) gc.Use {
-	wanted, traded := w.loop.core.Use(key)
-	streamed := !traded && w.streamed != nil && w.streamed(key)
-	return gc.Use{
-		Wanted: wanted || w.reserved[key] > 0 || w.heldBack[key] != nil || w.claimed(key), Traded: traded || streamed, OnlyStreamed: streamed,
-	}
+func (w *wants) use(key source.Key) (wanted, traded bool) {
+	wanted, traded = w.loop.core.Use(key)
+	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil || w.claimed(key), traded || w.streamed != nil && w.streamed(key)
 }
 
 func (w *wants) add(x *Want) {

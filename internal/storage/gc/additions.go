@@ -30,7 +30,7 @@ type imports struct {
 	byUser map[*storage.Need]bool
 }
 
-// ReserveImports is ReserveIrreplaceable for an addition or a publish. ByUser counts it towards the users' half. The caller must
+// ReserveImports is ReserveSaying for an addition or a publish. ByUser counts it towards the users' half. The caller must
 // call release, once the files have been kept or given up.
 func (g *Collector) ReserveImports(ctx context.Context, need storage.Need, byUser bool, waiting func(reason string),
 ) (_ *storage.Reservation, release func(), _ error) {
@@ -43,7 +43,7 @@ func (g *Collector) ReserveImports(ctx context.Context, need storage.Need, byUse
 	if err := g.enter(&need, byUser); err != nil {
 		return nil, nil, err
 	}
-	r, err := g.ReserveIrreplaceable(ctx, need, waiting)
+	r, err := g.ReserveSaying(ctx, need, waiting)
 	if err != nil {
 		leave()
 		return nil, nil, err
@@ -202,7 +202,7 @@ func (g *Collector) saveOnDuty(ctx context.Context, files []source.Key, save fun
 		refusal = save()
 		return refusal
 	}, func() error {
-		_, err := g.makeRoom(ctx, func() (storage.Need, []source.Key, error) { return need, nil, nil }, refusal, precedence{})
+		_, err := g.makeRoom(ctx, func() (storage.Need, []source.Key, error) { return need, nil, nil }, refusal)
 		return err
 	})
 }

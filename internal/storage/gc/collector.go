@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/kept"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
@@ -47,6 +48,8 @@ type Config struct {
 	Unbound func(source.Key) bool
 	// Meaning, if set, says what else a name in a request may stand for.
 	Meaning func(name string) inventory.Meaning
+	// Streamers, if set, returns the machines whose streams are using files of this one.
+	Streamers func() []wire.Addr
 	// Drained, if set, reports whether the machine is being retired.
 	Drained func() bool
 	Log     *slog.Logger

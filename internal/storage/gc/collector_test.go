@@ -1,7 +1,9 @@
 package gc_test
 
 import (
+	"errors"
 	"math"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
+	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
@@ -124,24 +127,17 @@ func TestAPullWaitsForNeighboursButNotForEver(t *testing.T) {
 	})
 }
 
-func TestOnlyIrreplaceableFilesTakeTheRoomOfAStream(t *testing.T) {
-	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
-		var reasons []string
-		keep := func() error {
-			need := storage.Need{Files: []source.Key{m.key("x")}}
-			_, err := m.ReserveIrreplaceable(t.Context(), need, func(reason string) { reasons = append(reasons, reason) })
-			return err
-		}
+func TestARequestSaysWhichStreamsHoldItsRoom(t *testing.T) {
+	streamers := func() []wire.Addr { return []wire.Addr{netip.MustParseAddrPort("10.0.0.7:7420")} }
+	onMachine(t, gc.Config{Quota: unit, Streamers: streamers}, func(t *testing.T, m *machine) {
+		const names = "the streams on 10.0.0.7:7420"
 		m.store("a")
 		m.use("a", gc.Use{Traded: true})
-		wantProblem(t, keep(), errcode.NoSpace, "still reading")
-		m.use("a", gc.Use{Traded: true, OnlyStreamed: true})
-		wantProblem(t, m.pull("x"), errcode.NoSpace, "still reading")
-		time.AfterFunc(19*time.Second, func() { m.wantFiles("a") })
-		check(keep())
-		m.wantFiles()
-		if len(reasons) != 2 || reasons[1] != gc.ErrReadByPeers.Error() {
-			t.Errorf("two requests have waited for %q", reasons)
+		var reasons []string
+		_, err := m.ReserveSaying(t.Context(), storage.Need{Files: []source.Key{m.key("x")}}, func(why string) { reasons = append(reasons, why) })
+		wantProblem(t, err, errcode.NoSpace, names)
+		if m.wantFiles("a"); len(reasons) != 1 || !strings.Contains(reasons[0], names) || !errors.Is(err, gc.ErrReadByPeers) {
+			t.Errorf("the request has waited for %q, and ends with %v", reasons, err)
 		}
 	})
 }

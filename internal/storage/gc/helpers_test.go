@@ -183,7 +183,7 @@ func (m *machine) Uses(keys []source.Key) (uses []gc.Use, _ error) {
 	m.asked = append(m.asked, keys...)
 	for _, key := range keys {
 		use := m.uses[m.names[key]]
-		uses = append(uses, gc.Use{Wanted: use.Wanted || m.cfg.Store.Reserved(key), Traded: use.Traded, OnlyStreamed: use.OnlyStreamed})
+		uses = append(uses, gc.Use{Wanted: use.Wanted || m.cfg.Store.Reserved(key), Traded: use.Traded})
 	}
 	return uses, nil
 }

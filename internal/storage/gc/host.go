@@ -47,8 +47,6 @@ const (
 type Use struct {
 	// Wanted is set if a caller on this machine needs the file, and Traded if a neighbour does.
 	Wanted, Traded bool
-	// OnlyStreamed is set with Traded if no neighbour downloads the file, and some stream reads it.
-	OnlyStreamed bool
 }
 
 // Publications is what a node knows of published releases.

@@ -2,9 +2,12 @@ package gc
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -18,9 +21,8 @@ import (
 const readersGrace = 2 * time.Second
 
 // freeFromReaders marks as unused, and returns, those of the files that only neighbours use which have been unpublished, or are published and not
-// the site's last copy. A file from an origin stays: its last copy may go next, and the readers would then fetch it again.
-// With overStreams, so may any file that only streams use. The caller is on duty.
-func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File, short evict.Room, overStreams bool) map[source.Key]bool {
+// the site's last copy. A file from an origin stays: its last copy may go next, and the readers would then fetch it again. The caller is on duty.
+func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File, short evict.Room) map[source.Key]bool {
 	if _, lacking := evict.Choose(forEviction(withoutPeers(files)), short); lacking.Any() {
 		return nil
 	}
@@ -42,11 +44,28 @@ func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File,
 		g.awaitingReaders = time.Now()
 	}
 	for i, f := range files {
-		if f.Traded && (spare[f.Key] || overStreams && f.OnlyStreamed) {
+		if f.Traded && spare[f.Key] {
 			files[i].InUse, freed[f.Key] = false, true
 		}
 	}
 	return freed
+}
+
+// readByPeers is ErrReadByPeers, with the first few machines whose streams use stored files. A stream lasts as long as its program likes.
+func (g *Collector) readByPeers() error {
+	const most = 4
+	var names []string
+	if g.cfg.Streamers != nil {
+		for _, addr := range g.cfg.Streamers() {
+			names = append(names, addr.String())
+		}
+	}
+	if len(names) == 0 {
+		return ErrReadByPeers
+	} else if len(names) > most {
+		names = append(names[:most], fmt.Sprint(len(names)-most, " more"))
+	}
+	return fmt.Errorf("%w: let the streams on %s end, or free the room with `kettle rm`", ErrReadByPeers, english.WordSeries(names, "and"))
 }
 
 // publishedFiles returns the files of the listings that are published, and of those that were.

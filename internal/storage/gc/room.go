@@ -24,9 +24,7 @@ import (
 const (
 	// roomPatience is how long a request waits for neighbours to finish with the files that it has to evict.
 	roomPatience = 30 * time.Second
-	// streamPatience is how long files that cannot be replaced wait for streams. It ends before a keeper's copy counts as stalled.
-	streamPatience = 20 * time.Second
-	roomPause      = 100 * time.Millisecond
+	roomPause    = 100 * time.Millisecond
 	// roomTries bounds the evictions for one request, whose room others may take.
 	roomTries = 10
 )
@@ -37,29 +35,16 @@ var ErrUnwanted = errcode.New(errcode.NoSpace, "no pull wants the file any more"
 // Reserve is [storage.Store.Reserve], but evicts cache if it needs the room. It may also evict the ordered releases that yield
 // to this need, and to no other.
 func (g *Collector) Reserve(ctx context.Context, need storage.Need, yielding ...inventory.Release) (*storage.Reservation, error) {
-	return g.reserve(ctx, need, precedence{yielding: yielding})
+	return g.ReserveSaying(ctx, need, nil, yielding...)
 }
 
-// ReserveIrreplaceable is Reserve for files that no origin has. After streamPatience it evicts cache that streams are still reading,
-// since a stream lasts for as long as its program likes. It tells waiting if it waits for other machines.
-func (g *Collector) ReserveIrreplaceable(ctx context.Context, need storage.Need, waiting func(reason string)) (*storage.Reservation, error) {
-	return g.reserve(ctx, need, precedence{overStreams: time.Now().Add(streamPatience), waiting: waiting})
-}
-
-// precedence is what one request for room may evict besides unused cache.
-type precedence struct {
-	yielding []inventory.Release
-	// overStreams, if set, is from when it may evict what only streams are using.
-	overStreams time.Time
-	// waiting, if set, is told that other machines hold it up.
-	waiting func(reason string)
-}
-
-func (g *Collector) reserve(ctx context.Context, need storage.Need, first precedence) (r *storage.Reservation, _ error) {
+// ReserveSaying is Reserve, and tells waiting, unless that is nil, of the readers that hold it up. The reason begins as [ErrReadByPeers].
+func (g *Collector) ReserveSaying(ctx context.Context, need storage.Need, waiting func(reason string), yielding ...inventory.Release,
+) (r *storage.Reservation, _ error) {
 	err := g.withRoom(ctx, func() (err error) {
 		r, err = g.cfg.Store.Reserve(need)
 		return err
-	}, func() (storage.Need, []source.Key, error) { return need, nil, nil }, first)
+	}, func() (storage.Need, []source.Key, error) { return need, nil, nil }, waiting, yielding...)
 	return r, err
 }
 
@@ -69,7 +54,7 @@ func (g *Collector) Open(ctx context.Context, key source.Key) (file *storage.Fil
 	err := g.withRoom(ctx, func() (err error) {
 		file, err = g.cfg.Store.Open(ctx, key)
 		return err
-	}, g.needOfPull(key), precedence{})
+	}, g.needOfPull(key), nil)
 	if err == nil && g.cfg.Store.Kept(key) && g.cfg.Store.Overwritable(key) { // It had lost its data, and has borrowed a twin's.
 		offer(g.keptChanged, struct{}{})
 	}
@@ -78,7 +63,7 @@ func (g *Collector) Open(ctx context.Context, key source.Key) (file *storage.Fil
 
 // Admit makes room as Open does, for a file that is open already.
 func (g *Collector) Admit(ctx context.Context, key source.Key, file *storage.File) error {
-	return g.withRoom(ctx, file.Admit, g.needOfPull(key), precedence{})
+	return g.withRoom(ctx, file.Admit, g.needOfPull(key), nil)
 }
 
 // WithRoomFor calls write, which takes some bytes on the store's disk, and again after making room if it found none.
@@ -130,12 +115,12 @@ func (g *Collector) ExpectRoom(after time.Duration) {
 }
 
 // withRoom calls take, which sets room aside, and again after making the room if there was none.
-func (g *Collector) withRoom(ctx context.Context, take func() error, wanted demand, first precedence) error {
+func (g *Collector) withRoom(ctx context.Context, take func() error, wanted demand, waiting func(string), yielding ...inventory.Release) error {
 	defer offer(g.nudge, struct{}{})
 	if err := take(); !errcode.Is(err, errcode.NoSpace) {
 		return err
 	}
-	return g.untilExpected(func() error { return g.evictFor(ctx, take, wanted, first) })
+	return g.untilExpected(func() error { return g.evictFor(ctx, take, wanted, waiting, yielding) })
 }
 
 // untilExpected repeats a search for room while it fails, and what [Collector.ExpectRoom] has announced so far may yet come.
@@ -148,7 +133,7 @@ func (g *Collector) untilExpected(search func() error) error {
 	}
 }
 
-func (g *Collector) evictFor(ctx context.Context, take func() error, wanted demand, first precedence) error {
+func (g *Collector) evictFor(ctx context.Context, take func() error, wanted demand, waiting func(string), yielding []inventory.Release) error {
 	for deadline, tries := time.Now().Add(roomPatience), 0; ; time.Sleep(roomPause) {
 		var again, soon bool
 		err := g.onDuty(ctx, func() (err error) {
@@ -156,7 +141,7 @@ func (g *Collector) evictFor(ctx context.Context, take func() error, wanted dema
 			if err = take(); !errcode.Is(err, errcode.NoSpace) {
 				return err
 			}
-			if soon, err = g.makeRoom(ctx, wanted, err, first); err == nil {
+			if soon, err = g.makeRoom(ctx, wanted, err, yielding...); err == nil {
 				err = take()
 				tries++
 				again = errcode.Is(err, errcode.NoSpace) && tries < roomTries
@@ -164,19 +149,19 @@ func (g *Collector) evictFor(ctx context.Context, take func() error, wanted dema
 			return err
 		})
 		if late := time.Now().After(deadline); soon && late {
-			return errcode.New(errcode.NoSpace, "%v; %w", err, ErrReadByPeers)
+			return errcode.New(errcode.NoSpace, "%v; %w", err, g.readByPeers())
 		} else if late || !again && !soon {
 			return err
-		} else if soon && first.waiting != nil {
-			first.waiting(ErrReadByPeers.Error())
-			first.waiting = nil
+		} else if soon && waiting != nil {
+			waiting(g.readByPeers().Error())
+			waiting = nil
 		}
 	}
 }
 
 // makeRoom evicts enough for a demand. If it cannot, it evicts nothing and returns refusal with the reason added. It
 // then sets soon if there will be room once peers have finished reading some files. The caller is on duty.
-func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, first precedence) (soon bool, _ error) {
+func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, yielding ...inventory.Release) (soon bool, _ error) {
 	need, next, err := wanted()
 	if err != nil {
 		return false, err
@@ -189,7 +174,7 @@ func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, 
 	if err != nil || !short.Any() {
 		return false, err
 	}
-	files, err := g.survey(first.yielding...)
+	files, err := g.survey(yielding...)
 	if err != nil {
 		return false, err
 	}
@@ -198,7 +183,7 @@ func (g *Collector) makeRoom(ctx context.Context, wanted demand, refusal error, 
 	whole.protect(files)
 	var forced map[source.Key]bool
 	if _, lacking := evict.Choose(forEviction(files), short); lacking.Any() {
-		forced = g.freeFromReaders(ctx, files, short, !first.overStreams.IsZero() && time.Now().After(first.overStreams))
+		forced = g.freeFromReaders(ctx, files, short)
 	}
 	if _, lacking := evict.Choose(forEviction(files), short); lacking.Any() {
 		_, stillLacking := evict.Choose(forEviction(withoutPeers(files)), short)

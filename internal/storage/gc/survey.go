@@ -102,7 +102,7 @@ func (g *Collector) describe(records []storage.Record, reasons map[source.Key]in
 		why, use := cmp.Or(ofContent[r.ID], reasons[r.Key]), uses[i]
 		files[i] = inventory.File{
 			File:   evict.File{Key: r.Key, ID: r.ID, Used: r.Used, Frees: frees[r.Key], Kept: why != "", InUse: use.Wanted || use.Traded},
-			Sealed: r.Sealed, KeptFor: why, Traded: use.Traded && !use.Wanted, OnlyStreamed: use.OnlyStreamed,
+			Sealed: r.Sealed, KeptFor: why, Traded: use.Traded && !use.Wanted,
 		}
 	}
 	return files, nil

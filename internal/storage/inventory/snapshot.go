@@ -129,8 +129,8 @@ type File struct {
 	Sealed bool
 	// KeptFor says why the file is kept. It is empty for cache.
 	KeptFor Reason
-	// Traded is set if only neighbours have it in use, and OnlyStreamed if those all stream it.
-	Traded, OnlyStreamed bool
+	// Traded is set if only neighbours have it in use.
+	Traded bool
 }
 
 // Snapshot is a node's files and releases at one moment.

@@ -17,7 +17,7 @@ type Store struct{}
 func (Store) Has([]source.Entry) bool { return true }
 
 // Reserve implements keep.Store.
-func (Store) Reserve(context.Context, []source.Key, []inventory.Release, bool) (func(), error) {
+func (Store) Reserve(context.Context, []source.Key, []inventory.Release, func(string)) (func(), error) {
 	return func() {}, nil
 }
 
