@@ -101,14 +101,8 @@ func newProbeCommand() *cobra.Command {
 }
 
 func runJob(cmd *cobra.Command, opts runOptions, targets, command []string) error {
-	// Report a mistyped command now, and not after the downloads.
-	if _, err := exec.LookPath(command[0]); err != nil {
-		return cannotRun(cmd, err)
-	}
-	for _, target := range targets {
-		if _, err := opts.hub.parse(target); err != nil {
-			return err
-		}
+	if err := opts.checkSpelling(cmd, targets, command[0]); err != nil {
+		return err
 	}
 	ctx, cancel, err := limit(cmd.Context(), opts.timeout)
 	if err != nil {
@@ -186,6 +180,19 @@ func runJob(cmd *cobra.Command, opts runOptions, targets, command []string) erro
 		return cannotRun(cmd, err)
 	}
 	return commandStatus(status)
+}
+
+// checkSpelling reports a mistyped target or program now, and not after the downloads.
+func (o runOptions) checkSpelling(cmd *cobra.Command, targets []string, program string) error {
+	if _, err := exec.LookPath(program); err != nil {
+		return cannotRun(cmd, err)
+	}
+	for _, target := range targets {
+		if _, err := o.hub.parse(target); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // hold gets what the job needs of a target before it starts.
