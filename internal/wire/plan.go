@@ -14,6 +14,12 @@ func StripeOf(piece int) int { return piece % Stripes }
 // Plannable reports whether a file has enough pieces to follow a Plan. Smaller files always spread through the mesh.
 func Plannable(key source.Key) bool { return key.Size >= 4*manifest.MinPieceLength }
 
+// LagShare is the share of its stripe's rate that a link must bring. Leaving the trees would cost more than the rest.
+const LagShare = 0.88
+
+// MaxFeeders bounds Plan.Feeders.
+const MaxFeeders = 16
+
 // Plan gives a member its place in the trees that broadcast a release. It replaces any earlier one.
 type Plan struct {
 	// Release is as in Want.
@@ -25,9 +31,10 @@ type Plan struct {
 	// Probes has a bit for each stripe whose pieces the member asks for only once its parent has all of them. Those transfers
 	// show how fast the member's link could be.
 	Probes uint8 `cbor:"6,keyasint,omitzero"`
-	// Leading is set if other racks depend on the member's rack, and it is in the holder's rack or takes pieces from there. A
-	// link that is slower than the holder's port is then no fault of the plan: it may be the only way out of that rack.
-	Leading bool `cbor:"5,keyasint,omitzero"`
+	// Edge is set if nobody depends on the member, so that its links may lag.
+	Edge bool `cbor:"7,keyasint,omitzero"`
+	// Feeders, if there are any, supply a member at the edge in equal shares, whatever the stripe. They include the Parents.
+	Feeders []Addr `cbor:"8,keyasint,omitempty"`
 	// Confirm asks for a report at once, to show that the member is running.
 	Confirm bool `cbor:"4,keyasint,omitzero"`
 }
@@ -35,32 +42,40 @@ type Plan struct {
 func (Plan) limit() int { return SmallMessage }
 
 func (m *Plan) valid() bool {
-	return (len(m.Parents) == 0 || len(m.Parents) == Stripes) && all(m.Parents, validAddr) && m.Probes < 1<<Stripes
+	return (len(m.Parents) == 0 || len(m.Parents) == Stripes) && all(m.Parents, validAddr) && m.Probes < 1<<Stripes &&
+		len(m.Feeders) <= MaxFeeders && all(m.Feeders, validAddr)
 }
 
-// PlanFailing tells the coordinator that a member's parents do not supply it as fast as its link could take.
+// PlanFailing tells the coordinator of trouble under a Plan.
 type PlanFailing struct {
 	Release uint64  `cbor:"1,keyasint"`
 	Trouble Trouble `cbor:"2,keyasint,omitzero"`
+	// Laggard is the machine that seems to be at fault for Lagging: a child, or the member itself.
+	Laggard Addr `cbor:"3,keyasint,omitzero"`
+	// Rate is how fast the release would go at the pace of the lagging link, or for SlowSource how fast a piece has just come. Intake
+	// is how fast the member received meanwhile. Both are in bytes a second.
+	Rate   int64 `cbor:"4,keyasint,omitzero"`
+	Intake int64 `cbor:"5,keyasint,omitzero"`
 }
 
-// Trouble is what is wrong with a member's supply under a Plan.
+// Trouble is what is wrong under a Plan.
 type Trouble uint8
 
 // The kinds of trouble.
 const (
 	// StripeStopped says that the member is waiting for a stripe that has stopped.
-	StripeStopped Trouble = iota
-	// SlowSource says that the top of the trees is slower than the links around it: the way out of the holder's rack lags, or
-	// the member's port is mostly idle. The member goes on.
-	SlowSource
-	// RackLags says that a link inside the holder's rack is slower than the holder's port. The member takes from all its mates.
-	RackLags
-	// LeftPlan says that the member has turned to the mesh.
-	LeftPlan
+	StripeStopped Trouble = 0
+	// SlowSource says that the member's port is mostly idle.
+	SlowSource Trouble = 1
+	// Lagging, with a Laggard, says that the link to a child keeps falling behind.
+	Lagging Trouble = 3
+	// LeftPlan, with none, says that the member has turned to the mesh.
+	LeftPlan = Lagging
 )
 
-func (m *PlanFailing) valid() bool { return m.Trouble <= LeftPlan }
+func (m *PlanFailing) valid() bool {
+	return m.Trouble <= Lagging && (!m.Laggard.IsValid() || validAddr(m.Laggard)) && m.Rate >= 0 && m.Intake >= 0
+}
 
 func (PlanFailing) limit() int { return SmallMessage }
 
@@ -70,6 +85,8 @@ type Follows struct {
 	Stripes uint8 `cbor:"1,keyasint,omitzero"`
 	// Early are those of them whose pieces the sender wants announced as soon as they begin to arrive.
 	Early uint8 `cbor:"2,keyasint,omitzero"`
+	// Edge is as in the sender's Plan.
+	Edge bool `cbor:"3,keyasint,omitzero"`
 }
 
 func (Follows) limit() int { return SmallMessage }
