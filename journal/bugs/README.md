@@ -120,6 +120,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [`add --url` refused a right file in even parts](add-refused-a-right-file-in-parts.md)
 - [Two steps of the example had one loss](two-steps-had-one-loss.md)
 - [A returning holder served what had turned private](a-returning-holder-served-private-files.md)
+- [A cut GGUF file retired the last whole step](a-cut-gguf-retired-the-last-whole-step.md)
+- [An offline job was refused a right folder](an-offline-job-was-refused-a-right-folder.md)
+- [A vLLM update kept half of every expert](an-update-kept-half-of-every-expert.md)
+- [Each forgotten listing listed every copy](each-forgotten-listing-listed-every-copy.md)
 
 ## Found after 0.2.0
 
