@@ -28,6 +28,9 @@ type sickDisk struct {
 	mu   sync.Mutex
 	call string
 	left int
+	// prefix starts the names of the files that fail.
+	prefix string
+	failed bool
 }
 
 // fail makes the next so many calls of a kind fail.
@@ -37,13 +40,26 @@ func (d *sickDisk) fail(call string, count int) {
 	d.call, d.left = call, count
 }
 
+// failFor makes all calls of a kind fail, for the files whose names have a prefix.
+func (d *sickDisk) failFor(prefix, call string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.call, d.left, d.prefix = call, 1<<30, prefix
+}
+
+func (d *sickDisk) hasFailed() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.failed
+}
+
 func (d *sickDisk) fails(call, name string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if call != d.call || d.left == 0 || !strings.Contains(name, "/content/") {
+	if call != d.call || d.left == 0 || !strings.Contains(name, "/content/"+d.prefix) {
 		return false
 	}
-	d.left--
+	d.left, d.failed = d.left-1, true
 	return true
 }
 

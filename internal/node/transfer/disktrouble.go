@@ -175,6 +175,11 @@ func (s *openFiles) tryClosed(ctx context.Context, key source.Key) diskFinding {
 	if _, err := file.Mend(ctx); err != nil {
 		return diskFinding{err: err}
 	}
+	if _, sealed := file.Record(); !sealed && s.mayUnpack(key) && file.Held().All() { // Nobody asks for it again, only for its files.
+		if _, err := file.Seal(ctx); err != nil && !errors.Is(err, storage.ErrDigest) {
+			return diskFinding{err: err}
+		}
+	}
 	aside, err := file.Aside()
 	found := diskFinding{well: aside == 0, err: err}
 	if record, sealed := file.Record(); sealed {

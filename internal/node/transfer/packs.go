@@ -72,13 +72,18 @@ func (l *leases) salvage(sl *slot, table pack.Table, contents [][]byte) error {
 func (s *openFiles) rescueStashed() {
 	ctx := s.loop.Context()
 	for _, key := range s.store.Keys() {
-		if key.Kind != source.Pack || slices.Contains(s.private.Owners(key), access.Unsettled) {
+		if !s.mayUnpack(key) {
 			continue
 		}
 		if err := s.rescue(ctx, key); err != nil {
 			s.log.Warn("cannot keep some small files, which will be fetched again", "pack", key, "error", err)
 		}
 	}
+}
+
+// mayUnpack reports whether a key is that of a pack whose files may be stored though nobody has asked for it.
+func (s *openFiles) mayUnpack(key source.Key) bool {
+	return key.Kind == source.Pack && !slices.Contains(s.private.Owners(key), access.Unsettled)
 }
 
 // rescue stores the files that have come of a pack which was never unpacked.

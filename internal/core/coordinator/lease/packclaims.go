@@ -19,19 +19,21 @@ type unreported struct {
 	by   *availability.Member
 	// since is when its lease was sent, or else returned.
 	since time.Time
+	// whole is set if that lease has brought all its bytes.
+	whole bool
 }
 
 // awaitReport notes that a member may take a file from the origin. It does nothing unless that is a pack.
 func (ps *packs) awaitReport(now time.Time, key source.Key, m *availability.Member) {
 	if isPack(key) && !slices.ContainsFunc(ps.unreported, func(u unreported) bool { return u.pack == key && u.by == m }) {
-		ps.unreported = append(ps.unreported, unreported{key, m, now})
+		ps.unreported = append(ps.unreported, unreported{pack: key, by: m, since: now})
 	}
 }
 
-func (ps *packs) noteReturn(now time.Time, l *lease) {
+func (ps *packs) noteReturn(now time.Time, l *lease, ret wire.Return) {
 	for i, u := range ps.unreported {
 		if u.pack == l.Key && u.by == l.to {
-			ps.unreported[i].since = now
+			ps.unreported[i].since, ps.unreported[i].whole = now, ret.Bytes >= l.Bytes()
 		}
 	}
 }
@@ -66,7 +68,8 @@ func (p *plan) settled(u unreported) bool {
 	}
 	h := m.Holding(u.pack)
 	sealing := h != nil && h.State == wire.Partial && h.Held().Any() && (h.Wants() || h.Held().All())
-	return !sealing || p.now.Sub(u.since) > hungAfter
+	recovering := h != nil && h.State == wire.Unproven && u.whole // Its disk has failed the seal, and it is trying again.
+	return !sealing && !recovering || p.now.Sub(u.since) > hungAfter
 }
 
 // endClaims stops waiting for some reports.

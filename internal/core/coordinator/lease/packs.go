@@ -134,7 +134,7 @@ func (p *plan) unfair(n *need) bool {
 
 // packReturned dissolves a pack whose lease has gone wrong, unless the origin has only put all of it off.
 func (t *Table) packReturned(now time.Time, l *lease, ret wire.Return) {
-	t.packs.noteReturn(now, l)
+	t.packs.noteReturn(now, l, ret)
 	e := t.packs.byKey[l.Key]
 	if e == nil {
 		return
