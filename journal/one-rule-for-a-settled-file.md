@@ -11,7 +11,7 @@ A server reads a file as its writer adds to it. Only two looks can show that, an
 | **Unless the date is over five minutes old; also with no date** | A file server that is ahead, or up to five minutes behind, and servers with no dates | A second for each recent version |
 | Always | Any clock | A second for the first pull of every URL. A prefix of a million old objects would take twice the requests. |
 
-Five minutes is the skew at which Kerberos, and with it most NFS and SMB, stops working. Beyond it the reads still guard: each is confirmed afterwards, so only a file that is fetched wholly between two writes can be cut. That is a known issue.
+Five minutes is the skew at which Kerberos, and with it most NFS and SMB, stops working. Beyond it the reads still guard: each is confirmed afterwards, so only a file that is fetched wholly between two writes can be cut. That was a known issue, until [every file got its second look](bugs/a-growing-file-with-an-old-date-was-cut.md).
 
 A version that has stood still is remembered, by the client and through the listing that the coordinator hands on. Without the second, another machine's lookup of 30 fresh objects took 63 requests.
 

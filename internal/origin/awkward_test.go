@@ -128,6 +128,7 @@ func TestANameSaysWhatAFileMayLookLike(t *testing.T) {
 }
 
 func TestAnOverwriteShowsThoughTheFirstHEADIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, refusal := range []int{http.StatusForbidden, http.StatusTooManyRequests} {
 		var saved, refused atomic.Bool
 		url := serve(t, func(w http.ResponseWriter, r *http.Request) {

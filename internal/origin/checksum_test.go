@@ -35,6 +35,8 @@ func digitsServer(t *testing.T, tellsParts bool, headers ...string) string {
 
 func TestAFileIsHeldToWhateverChecksumItsServerGives(t *testing.T) {
 	t.Parallel()
+	var checks atOnce
+	defer checks.Wait()
 	const tag, kind, crc = "ETag", "X-Amz-Checksum-Type", "X-Amz-Checksum-Crc32"
 	quoted := func(text string) string { return `"` + text + `"` }
 	for name, c := range map[string]struct {
@@ -66,7 +68,7 @@ func TestAFileIsHeldToWhateverChecksumItsServerGives(t *testing.T) {
 		"SHA-512 by RFC 9530": {[]string{"Repr-Digest", "sha-512=:" + digitsSHA512 + ":"}, false, false, true},
 		"a malformed one":     {[]string{"Content-MD5", "AAAA"}, false, false, false},
 	} {
-		t.Run(name, func(t *testing.T) {
+		checks.run(t, name, func(t *testing.T) {
 			server := digitsServer(t, !c.noParts, c.headers...)
 			target, settings := source.Target{URL: server + "/a.bin"}, ""
 			if c.s3 {
@@ -94,6 +96,7 @@ func TestAFileIsHeldToWhateverChecksumItsServerGives(t *testing.T) {
 }
 
 func TestAnETagThatIsNoMD5NeedNotMatch(t *testing.T) {
+	t.Parallel()
 	for settings, class := range map[string]string{`{"endpoint":%q,"opaque_etags":true}`: "STANDARD", `{"endpoint":%q}`: "EXPRESS_ONEZONE"} {
 		server := digitsServer(t, true, "ETag", `"`+anotherStoresID+`"`, "X-Amz-Storage-Class", class)
 		listing, err := newClient(t, "").Lookup(t.Context(), source.Target{URL: "s3://bucket/a.bin"}, fmt.Sprintf(settings, server), nil)

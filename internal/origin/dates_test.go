@@ -18,6 +18,7 @@ import (
 )
 
 func TestAServerThatMissedARewriteGivesNoByte(t *testing.T) {
+	t.Parallel()
 	for _, heedsDates := range []bool{true, false} {
 		var requests, rewrites atomic.Int64
 		target := source.Target{URL: serve(t, func(w http.ResponseWriter, r *http.Request) {

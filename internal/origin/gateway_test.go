@@ -29,6 +29,7 @@ func readObject(t *testing.T, endpoint string) error {
 }
 
 func TestARedirectedReadIsFollowedWithoutCredentials(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		store, link string // their ETags
 		status      int
@@ -71,6 +72,7 @@ func TestARedirectedReadIsFollowedWithoutCredentials(t *testing.T) {
 }
 
 func TestAStoresETagNeedsNoQuotes(t *testing.T) {
+	t.Parallel()
 	must(t, readObject(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", "v1")
 		serveDated(w, r, time.Unix(1e9, 0)) // It refuses any If-Match, since that is no valid ETag.

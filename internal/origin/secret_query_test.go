@@ -12,6 +12,7 @@ import (
 )
 
 func TestAURLThatNeedsASecretInItsQueryIsPrivate(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		query   string
 		without int

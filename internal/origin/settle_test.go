@@ -19,7 +19,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const signature = "?X-Amz-Credential=me&X-Amz-Signature=" + secret
@@ -118,11 +117,13 @@ func TestAFileThatGrowsIsNeverDelivered(t *testing.T) {
 	var checks atOnce
 	defer checks.Wait()
 	for clock, dateOf := range map[string]func(written time.Time) time.Time{
-		"a right clock":  func(written time.Time) time.Time { return written },
-		"a clock ahead":  func(written time.Time) time.Time { return written.Add(time.Hour) },
-		"a clock behind": func(written time.Time) time.Time { return written.Add(-time.Minute) },
-		"a fixed date":   func(time.Time) time.Time { return time.Unix(4e9, 0) },
-		"no date":        func(time.Time) time.Time { return time.Time{} },
+		"a right clock":      func(written time.Time) time.Time { return written },
+		"a clock ahead":      func(written time.Time) time.Time { return written.Add(time.Hour) },
+		"a clock behind":     func(written time.Time) time.Time { return written.Add(-time.Minute) },
+		"a clock far behind": func(written time.Time) time.Time { return written.Add(-time.Hour) },
+		"a fixed old date":   func(time.Time) time.Time { return time.Unix(1e9, 0) },
+		"a fixed date":       func(time.Time) time.Time { return time.Unix(4e9, 0) },
+		"no date":            func(time.Time) time.Time { return time.Time{} },
 	} {
 		for tag, etagOf := range etagsOf {
 			for _, way := range ways {
@@ -139,20 +140,6 @@ func TestAFileThatGrowsIsNeverDelivered(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestAFileThatGrowsUnderAnOldDateIsNeverDelivered(t *testing.T) {
-	t.Parallel()
-	var requests atomic.Int64
-	_, err := newClient(t, "").Lookup(t.Context(), source.Target{URL: serveGateway(t, "m.bin", func() gatewayFile {
-		data := make([]byte, 100+requests.Add(1))
-		return gatewayFile{data, etagsOf["an MD5"](data), time.Now().Add(-time.Hour)}
-	}) + "/bucket/run/m.bin"}, "", nil)
-	var bug error
-	if err == nil {
-		bug = errors.New("the start of the file has a key")
-	}
-	knownissue.Expect(t, bug)
 }
 
 func TestAnObjectThatGrowsBetweenListsIsAwaitedWhateverItsDate(t *testing.T) {
@@ -213,6 +200,8 @@ func tensorFile(headerLength int) []byte {
 
 func TestWeightsWithNoDigestAreNeitherTextNorCut(t *testing.T) {
 	t.Parallel()
+	var checks atOnce
+	defer checks.Wait()
 	short, long := tensorFile(80), tensorFile(3000)
 	for name, c := range map[string]struct {
 		data  []byte
@@ -235,10 +224,12 @@ func TestWeightsWithNoDigestAreNeitherTextNorCut(t *testing.T) {
 				if tag == "no ETag" && !strings.Contains(way, "URL") {
 					continue
 				}
-				server := serveGateway(t, "m.safetensors", func() gatewayFile { return gatewayFile{c.data, etagsOf[tag](c.data), time.Unix(1e9, 0)} })
-				if got, err := fetchBy(t, way, server, "m.safetensors"); (err == nil) != c.sound || c.sound && !bytes.Equal(got, c.data) {
-					t.Errorf("a file that is %s, as a %s with %s: got %d bytes, %v", name, way, tag, len(got), err)
-				}
+				checks.run(t, fmt.Sprint(name, way, tag), func(t *testing.T) {
+					server := serveGateway(t, "m.safetensors", func() gatewayFile { return gatewayFile{c.data, etagsOf[tag](c.data), time.Unix(1e9, 0)} })
+					if got, err := fetchBy(t, way, server, "m.safetensors"); (err == nil) != c.sound || c.sound && !bytes.Equal(got, c.data) {
+						t.Errorf("a file that is %s, as a %s with %s: got %d bytes, %v", name, way, tag, len(got), err)
+					}
+				})
 			}
 		}
 	}
@@ -257,6 +248,8 @@ func TestAPlainNoticeIsNoDataFile(t *testing.T) {
 
 func TestAMirrorThatLagsGivesNoFileOnceTheOtherHasAnswered(t *testing.T) {
 	t.Parallel()
+	var checks atOnce
+	defer checks.Wait()
 	for name, c := range map[string]struct {
 		etags            [2]string
 		ranges, heedsIMS bool
@@ -292,20 +285,23 @@ func TestAMirrorThatLagsGivesNoFileOnceTheOtherHasAnswered(t *testing.T) {
 						answer(200, string(data), "Content-Length", "100", "Last-Modified", date.UTC().Format(http.TimeFormat))(w, r)
 					}
 				}) + "/m.bin"
-				client := newClient(t, "")
-				got, err := fetchURL(t, client, url)
-				for tries := 1; tries < 4 && err != nil; tries++ {
-					got, err = fetchURL(t, client, url)
-				}
-				if err != nil || heardNew.Load() && !bytes.Equal(got, content) {
-					t.Errorf("with %s, and turn %d of %d: got %.5q, %v", name, first, period, got, err)
-				}
+				checks.run(t, fmt.Sprint(name, first, period), func(t *testing.T) {
+					client := newClient(t, "")
+					got, err := fetchURL(t, client, url)
+					for tries := 1; tries < 4 && err != nil; tries++ {
+						got, err = fetchURL(t, client, url)
+					}
+					if err != nil || heardNew.Load() && !bytes.Equal(got, content) {
+						t.Errorf("with %s, and turn %d of %d: got %.5q, %v", name, first, period, got, err)
+					}
+				})
 			}
 		}
 	}
 }
 
 func TestAQueryIsNoSecretOnlyIfAGETWorksWithoutIt(t *testing.T) {
+	t.Parallel()
 	for _, refused := range []bool{true, false} {
 		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if refused && r.URL.RawQuery == "" && r.Method == http.MethodGet {
@@ -344,6 +340,7 @@ func TestAFileThatIsDatedNowByAnotherClockComesIfItsBytesStandStill(t *testing.T
 }
 
 func TestTheNewestOfManyMirrorsGivesItsFileOnce(t *testing.T) {
+	t.Parallel()
 	const mirrors = 8
 	var requests, downloads atomic.Int64
 	url := serve(t, func(w http.ResponseWriter, r *http.Request) {

@@ -35,6 +35,7 @@ func fetchURL(t *testing.T, c *Client, url string) ([]byte, error) {
 }
 
 func TestAStaticPageIsNotTakenForTheFile(t *testing.T) {
+	t.Parallel()
 	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, "/private/") {
 			http.Redirect(w, r, "/login.html", http.StatusFound)
@@ -80,6 +81,7 @@ func redirector(t *testing.T, place func() string) string {
 }
 
 func TestARedirectThatMovesIsAnotherVersion(t *testing.T) {
+	t.Parallel()
 	for _, pattern := range []string{"/v%d/model.bin?token=%d", "/get?design=%[1]d"} {
 		var version, signature atomic.Int32
 		c := newClient(t, "")
@@ -116,11 +118,13 @@ func TestAFileThatIsRolledBackKeepsItsETag(t *testing.T) {
 
 func TestServersWithAnETagEachGiveTheirFileWhole(t *testing.T) {
 	var requests atomic.Int32
-	var askedForChecksum atomic.Bool
+	var read atomic.Bool
 	c := newClient(t, "")
 	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Range") == "" && !askedForChecksum.Swap(true) {
+		if asked := r.Header.Get("Range"); asked == "" && !read.Load() {
 			requests.Add(1) // The first read must meet the server that the lookup did not.
+		} else if asked != "bytes=0-0" {
+			read.Store(true)
 		}
 		w.Header().Set("ETag", fmt.Sprintf(`"%d"`, requests.Add(1)%2))
 		serveDated(w, r, time.Unix(1e9, 0))
@@ -273,6 +277,7 @@ func TestAFileThatIsStillGrowingIsRefused(t *testing.T) {
 }
 
 func TestContentThatIsMadeForEachResponseStillComes(t *testing.T) {
+	t.Parallel()
 	var responses atomic.Int32
 	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		answer(200, "data", "ETag", fmt.Sprintf(`W/"%d"`, responses.Add(1)), "Last-Modified", time.Now().UTC().Format(http.TimeFormat))(w, r)

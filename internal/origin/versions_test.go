@@ -97,6 +97,7 @@ func TestAPlaceholderETagWithoutADateNamesNoVersion(t *testing.T) {
 }
 
 func TestAChecksumThatComesOnlyWithTheWholeFileIsUsed(t *testing.T) {
+	t.Parallel()
 	for _, rangedHEAD := range []bool{false, true} {
 		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodHead && !rangedHEAD {
@@ -369,6 +370,7 @@ func TestASteadyETagUnderAMovingDateComesIfItsBytesStandStill(t *testing.T) {
 }
 
 func TestServersWithADateEachGiveTheirFileWhole(t *testing.T) {
+	t.Parallel()
 	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", `"v1"`)
 		if isDownload(r) { // Reads meet another server than lookups do.
@@ -407,6 +409,7 @@ func TestARefusedIfMatchIsAChangeOnlyIfTheVersionDiffers(t *testing.T) {
 }
 
 func TestAnObjectThatIsRewrittenUnderItsOldSHA256IsAnotherVersion(t *testing.T) {
+	t.Parallel()
 	var saves atomic.Int64
 	store := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", `"v1"`)
@@ -455,6 +458,7 @@ func TestAnObjectThatIsAlwaysDatedNowComesByItsChecksum(t *testing.T) {
 }
 
 func TestServersThatTakeTurnsWithTheirDatesGiveTheirFileAtTheThirdTry(t *testing.T) {
+	t.Parallel()
 	var listed, read atomic.Int64
 	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", `"v1"`)

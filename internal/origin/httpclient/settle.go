@@ -13,19 +13,19 @@ import (
 )
 
 // This file has the one rule for whether a file with no digest has settled. A server reads a file as its writer adds to it, and may
-// make a sound ETag and checksum of whatever is there. So a file has settled only if it was written long ago, or if it has had one
-// size, ETag and date for [Rest].
+// make a sound ETag and checksum of whatever is there. So a file has settled only if it has had one size, ETag and date for [Rest].
+// If it was written long ago, its size is enough. That date alone is not, since the writer's clock may be far behind.
 
 const (
 	// Rest is how long a file must stand still. Dates have whole seconds, so a later write then gets another date.
 	Rest = time.Second
-	// clockLag is how far the clock that dates a file may be behind the clock of the server that offers it.
+	// clockLag is how far the clock that dates a file is usually at most behind the clock of the server that offers it.
 	clockLag = 5 * time.Minute
 	// maxSettled bounds the versions that a client remembers as settled. Forgetting one costs a Rest.
 	maxSettled = 1 << 16
 )
 
-// WrittenLongAgo reports whether a response's date shows that no writer is at work. A date that is missing or in the future shows nothing.
+// WrittenLongAgo reports whether a response's date suggests that no writer is at work. A date that is missing or in the future does not.
 func WrittenLongAgo(h http.Header) bool {
 	modified, err := http.ParseTime(h.Get("Last-Modified"))
 	return err == nil && ServerTime(h).Sub(modified) > clockLag
@@ -60,8 +60,10 @@ type sighting struct {
 
 // Watch follows one file through the answers of one lookup. Its caller pauses for [Rest] between two looks.
 type Watch struct {
-	// Suspect is set if the file is known to have been changing, so that an old date does not settle it.
+	// Suspect is set if the file is known to have been changing, so that an old date counts for nothing.
 	Suspect bool
+	// Had is the size that the file had at least a Rest ago, or zero.
+	Had int64
 
 	client  *Client
 	address string
@@ -74,8 +76,10 @@ func (c *Client) Watch(address string) *Watch { return &Watch{client: c, address
 // Look takes an answer about the file, which has the given size.
 func (w *Watch) Look(h http.Header, size int64) Motion {
 	now, earlier := sighting{size, StrongETag(h), Modified(h)}, w.seen
-	if len(earlier) == 0 && !w.Suspect && WrittenLongAgo(h) {
-		return Settled
+	if !w.Suspect && WrittenLongAgo(h) { // Mirrors of a finished file may differ in all but its size.
+		if now = (sighting{size: size}); size > 0 && size == w.Had {
+			return Settled
+		}
 	}
 	version := sha256.Sum256(fmt.Appendf(nil, "%q %v", w.address, now))
 	// Servers may answer in turn, so any earlier look counts.

@@ -24,6 +24,8 @@ type series struct {
 	dates map[string]string
 	// sampled is set once the lookup has looked for the newest date.
 	sampled bool
+	// had is as in [httpclient.Watch].
+	had int64
 }
 
 // withSeries returns the context of one lookup, whose requests must not overlap.

@@ -126,7 +126,7 @@ func (d *download) judge() error {
 	case d.checker != nil && !d.checker.Matches():
 		return d.request.Fail(errcode.Corrupt, "the bytes do not match the checksum that came with them; try again, and if "+
 			"this lasts, check the origin and any proxy before it")
-	case d.checker == nil, !httpclient.WrittenLongAgo(d.resp.Header): // A gateway may make a checksum of the bytes so far.
+	default: // A gateway may make a checksum of the bytes so far.
 		if err := d.checkUnchanged(); err != nil {
 			return err
 		}
@@ -211,7 +211,7 @@ func (d *download) checkUnchanged() error {
 	fresh := modifiedSince(sent, sent)
 	if fresh { // It may be being written, so give the writer time to show.
 		pause(d.ctx, httpclient.Rest)
-	} else if !httpclient.WrittenLongAgo(sent) {
+	} else {
 		pause(d.ctx, httpclient.Rest-time.Since(d.began))
 	}
 	now, size := d.describe()
@@ -333,7 +333,7 @@ func (d *download) describe() (_ http.Header, size int64) {
 			return header, size
 		}
 	}
-	if header, size := d.head(r); header != nil || d.putOff || httpclient.WrittenLongAgo(d.resp.Header) || d.resp.ContentLength < 0 {
+	if header, size := d.head(r); header != nil || d.putOff || d.resp.ContentLength < 0 {
 		return header, size
 	}
 	return d.glimpse(r) // The server answers no HEAD, and the file may be growing.

@@ -66,7 +66,7 @@ func newRequest(address, token string, confined bool) (httpclient.Request, error
 //
 // For a URL whose content cannot be named, it returns an [UnversionedError] along with a listing whose one entry has only a
 // path.
-func (c *Client) Lookup(ctx context.Context, target source.Target, token string, _ *source.Listing,
+func (c *Client) Lookup(ctx context.Context, target source.Target, token string, known *source.Listing,
 ) (source.Listing, error) {
 	address := target.URL
 	r, err := newRequest(address, token, target.Confined)
@@ -74,6 +74,9 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 		return source.Listing{}, err
 	}
 	ctx, series := withSeries(ctx)
+	if known != nil && len(known.Files) == 1 && source.Elapsed(known.Taken, time.Now()) >= httpclient.Rest {
+		series.had = known.Files[0].Key.Size
+	}
 	r.Token = ""
 	r.Bare = r.Presigned || !c.http.OnHub(r.URL)
 	file, err := c.probe(ctx, r, address)
@@ -142,6 +145,7 @@ type probed struct {
 func (c *Client) probe(ctx context.Context, r httpclient.Request, address string) (probed, error) {
 	const mostPauses = 3
 	watch := c.http.Watch(address)
+	watch.Had = seriesOf(ctx).had
 	for pauses := 0; ; pauses++ {
 		file, err := c.probeOnce(ctx, r, address)
 		if err != nil || !file.Key.ByAddress() {

@@ -33,6 +33,8 @@ type objectList struct {
 	// pageEnds has the last path of each page but the last. It means nothing if the paths came unsorted.
 	pageEnds []string
 	unsorted bool
+	// ended is when its last page came.
+	ended time.Time
 }
 
 // listedVersion is an object's version as a list gives it.
@@ -184,7 +186,7 @@ func (b bucket) update(ctx context.Context, prefix string, objects map[string]ob
 	}
 	slices.Sort(paths)
 	described := make([]object, len(paths))
-	err := b.describeAll(ctx, prefix, paths, resized, func(i int, o object, err error) error {
+	err := b.describeAll(ctx, prefix, paths, list, resized, func(i int, o object, err error) error {
 		if errcode.Is(err, errcode.FileNotFound) || errors.Is(err, source.ErrUnsettled) {
 			o, err = object{unfit: true}, nil
 		} else if rule, unfit := errors.AsType[unfitError](err); unfit {

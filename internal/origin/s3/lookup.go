@@ -91,7 +91,7 @@ func (b bucket) named(ctx context.Context, key string) (named object, _ error) {
 	name := strings.LastIndexByte(key, '/') + 1
 	var absent error
 	coming, err := b.withUploads(ctx, key[:name], key[name:], func() error {
-		return b.describeAll(ctx, key[:name], []string{key[name:]}, nil, func(_ int, o object, err error) error {
+		return b.describeAll(ctx, key[:name], []string{key[name:]}, objectList{}, nil, func(_ int, o object, err error) error {
 			if named, absent = o, nil; errcode.Is(err, errcode.FileNotFound) {
 				absent, err = err, nil
 			}
@@ -152,7 +152,7 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 		if len(l.versions) > maxObjects || pathBytes > maxPathBytes {
 			break
 		}
-		if !p.IsTruncated {
+		if l.ended = time.Now(); !p.IsTruncated {
 			return l, nil
 		}
 		if p.NextContinuationToken == "" {

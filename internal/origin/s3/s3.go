@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jellydator/ttlcache/v3"
 
@@ -22,6 +23,7 @@ const maxRegions = 1024
 // Client looks up and reads objects. It is safe for concurrent use.
 type Client struct {
 	http *httpclient.Client
+	rest time.Duration // httpclient.Rest, except in tests
 	// telling has the addresses of the buckets that have lately told of their uploads.
 	telling *ttlcache.Cache[string, struct{}]
 
@@ -32,7 +34,9 @@ type Client struct {
 
 // New returns a client.
 func New(client *httpclient.Client) *Client {
-	return &Client{http: client, regions: map[string]string{}, telling: ttlcache.New(ttlcache.WithCapacity[string, struct{}](maxRegions))}
+	return &Client{
+		http: client, rest: httpclient.Rest, regions: map[string]string{}, telling: ttlcache.New(ttlcache.WithCapacity[string, struct{}](maxRegions)),
+	}
 }
 
 // Server implements origin.Origin. It is the bucket's address, since two stores may have buckets of the same name.

@@ -21,7 +21,9 @@ import (
 func newClient(t *testing.T) *Client {
 	shared := httpclient.New(httpclient.Config{Hub: &url.URL{}})
 	t.Cleanup(shared.Close)
-	return New(shared)
+	c := New(shared)
+	c.rest = 0 // These stores change with their requests, and not with time.
+	return c
 }
 
 func tokenOf(a account) string {

@@ -27,8 +27,8 @@ type watched struct {
 }
 
 // describeAll passes the result for each of some paths to take, which may be called concurrently. An error from take ends it.
-// Resized has the paths of the objects that have lately had another size.
-func (b bucket) describeAll(ctx context.Context, prefix string, paths []string, resized map[string]bool,
+// List may be empty. Resized has the paths of the objects that have lately had another size.
+func (b bucket) describeAll(ctx context.Context, prefix string, paths []string, list objectList, resized map[string]bool,
 	take func(i int, o object, err error) error,
 ) error {
 	waiting := make([]*watched, len(paths))
@@ -44,6 +44,9 @@ func (b bucket) describeAll(ctx context.Context, prefix string, paths []string, 
 				if waiting[i] = nil; w == nil {
 					w = &watched{Watch: b.client.http.Watch(b.objectURL(key))}
 					w.Suspect = resized[paths[i]]
+				}
+				if time.Since(list.ended) >= b.client.rest { // That spares most objects of a long list a second request.
+					w.Had = list.versions[paths[i]].size
 				}
 				settled, err := b.look(round, key, paths[i], w, pauses)
 				if err != nil {
@@ -62,7 +65,7 @@ func (b bucket) describeAll(ctx context.Context, prefix string, paths []string, 
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(httpclient.Rest):
+		case <-time.After(b.client.rest):
 		}
 	}
 }
