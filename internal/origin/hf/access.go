@@ -36,6 +36,12 @@ func (c *Client) judgeAccess(ctx context.Context, listing *source.Listing, rev r
 		var proven bool
 		verdict := httpclient.Probe(ctx, func() (err error) {
 			if proven, err = c.proveAccess(ctx, *listing, ""); proven {
+				closed := *listing
+				if c.judgeLogin(ctx, &closed, token); closed.Private { // That proof may have been a HEAD which passes anyone.
+					proven, err = c.proveAccess(ctx, closed, "")
+				}
+			}
+			if proven {
 				proven, err = c.proveShowcase(ctx, *listing, "", false)
 			}
 			return err
@@ -67,7 +73,7 @@ func (c *Client) proveShowcase(ctx context.Context, listing source.Listing, toke
 		return false, nil
 	}
 	for _, e := range sampleOf(files) {
-		if err := c.proveFile(ctx, listing.Locate(e), token); errcode.Is(err, errcode.FileNotFound) {
+		if err := c.proveFile(ctx, listing, e, token); errcode.Is(err, errcode.FileNotFound) {
 			return false, nil // It may be hiding that file.
 		} else if err != nil {
 			return false, err
@@ -122,13 +128,13 @@ func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token 
 	bySize := func(a, b source.Entry) int { return cmp.Compare(a.Key.Size, b.Key.Size) }
 	slices.SortStableFunc(files, func(a, b source.Entry) int { return cmp.Or(a.Openness()-b.Openness(), bySize(b, a)) })
 	guarded, largest := files[0], slices.MaxFunc(files, bySize)
-	err := c.proveFile(ctx, listing.Locate(guarded), token)
+	err := c.proveFile(ctx, listing, guarded, token)
 	if errcode.Is(err, errcode.FileNotFound) {
 		return c.proveWithout(ctx, listing, guarded, files, token)
 	} else if err != nil || largest == guarded {
 		return err == nil, err
 	}
-	if err = c.proveFile(ctx, listing.Locate(largest), token); errcode.Is(err, errcode.FileNotFound) {
+	if err = c.proveFile(ctx, listing, largest, token); errcode.Is(err, errcode.FileNotFound) {
 		return speaksFor(guarded, largest), nil
 	}
 	return err == nil, err
@@ -143,7 +149,7 @@ func (c *Client) proveWithout(ctx context.Context, listing source.Listing, missi
 		others = slices.Compact(slices.Concat(sampleOf(others), files[len(files)-1:]))
 	}
 	for _, e := range others {
-		if err := c.proveFile(ctx, listing.Locate(e), token); !errcode.Is(err, errcode.FileNotFound) {
+		if err := c.proveFile(ctx, listing, e, token); !errcode.Is(err, errcode.FileNotFound) {
 			return err == nil && speaksFor(e, missing), err
 		}
 		httpclient.Progress(ctx)
@@ -165,13 +171,14 @@ func speaksFor(served, other source.Entry) bool {
 }
 
 // proveFile returns nil if the hub gives a token a file's digest, size or first byte. A cached link would prove only that the token used to work.
-func (c *Client) proveFile(ctx context.Context, loc source.Location, token string) error {
+func (c *Client) proveFile(ctx context.Context, listing source.Listing, e source.Entry, token string) error {
+	loc := listing.Locate(e)
 	r, err := c.fileRequest(loc, token)
 	if err != nil {
 		return err
 	}
 	to, err := c.resolveBy(ctx, r, loc.Key, http.MethodHead)
-	if err == nil && to.described || err != nil && !mayLackHEAD(err) && !errors.Is(err, errUndescribed) {
+	if err == nil && to.described && !c.passesAnyHEAD(ctx, r, listing, e, to) || err != nil && !mayLackHEAD(err) && !errors.Is(err, errUndescribed) {
 		return err
 	}
 	r = r.ForRange(0, 1)
@@ -183,4 +190,17 @@ func (c *Client) proveFile(ctx context.Context, loc source.Location, token strin
 		r.Token = "" // It was not sent there, so no refusal is of the token itself.
 	}
 	return r.Prove(resp, loc.Entry, resp.Request.URL != r.URL)
+}
+
+// passesAnyHEAD reports whether a HEAD that has described a file of a private listing may have done so for anyone, as behind a gateway
+// that checks only GETs. A link to another host is access in itself, and a card is often open to all.
+func (c *Client) passesAnyHEAD(ctx context.Context, r httpclient.Request, listing source.Listing, e source.Entry, to *link) bool {
+	if !listing.Private || e.Openness() > 1 || !c.http.OnHub(to.url) {
+		return false
+	} else if r.Token == "" {
+		return true
+	}
+	r.Token = ""
+	_, err := c.resolveBy(ctx, r, e.Key, http.MethodHead)
+	return err == nil
 }

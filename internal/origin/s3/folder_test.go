@@ -81,9 +81,7 @@ func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *store) lookUp(t *testing.T, url string) (map[string]string, error) {
 	server := httptest.NewServer(s)
 	defer server.Close()
-	c := newClient(t)
-	c.rest = 0 // This store changes with its requests, and not with time.
-	l, err := c.Lookup(t.Context(), source.Target{URL: url}, tokenOf(account{Endpoint: server.URL}), nil)
+	l, err := newClient(t).Lookup(t.Context(), source.Target{URL: url}, tokenOf(account{Endpoint: server.URL}), nil)
 	etags := map[string]string{}
 	for _, e := range l.Files {
 		etags[e.Path] = e.ETag
