@@ -7,7 +7,7 @@ Independent tests of b7b3db12 found 27 bugs beyond the known ones. Tests of the 
 | Lead | What is known |
 |---|---|
 | Streams may be slower | They were slower than b7b3db12 in 8 of 9 pairs, with about 25% more of the daemon's CPU, on 32 cores with a load of over 100. `update.tensors` and `apply` of column slices take two to four times as long, since they copy. |
-| Small files still come twice after some faults | A recorded run with splits and full disks passed the origin bound 33 times, and one with power cuts fetched 25 files twice. Neither record has been traced. A fetcher whose seal fails also costs second copies. |
+| Small files still come twice after some faults | [A failed seal](bugs/a-failed-seal-freed-a-packs-files.md) was one cause. A run with power cuts once fetched 25 files twice, and did not repeat. |
 | A link with a short queue | It failed leases once, while it still brought bytes. Nobody has tried to repeat that. |
 | The simulation | It moves no queue within a call, and draws no shares, streams or aliases. |
 | Loosened tests | Those of weak uplinks and of late runs still have the limits that protocol 5 gave them. |
@@ -15,7 +15,7 @@ Independent tests of b7b3db12 found 27 bugs beyond the known ones. Tests of the 
 | A share that mixes ranks | Repair does not rebuild it after the loss of both keepers. Draining a rank's machine does. |
 | Spot machines | With the lasting site full, a release stays on spot machines and `status` gives no warning. A spot machine's drain can end on other spot machines while that site is cut off. |
 | An alias against `--keep` | A link that works one way, or a cut during a slow commit, can still race them. The alias's previous tag is then spared. |
-| Access | The hub's and S3's proofs still accept a `HEAD`. Streams from a holder that has just resumed do not wait until it has heard what turned private. |
+| Access | S3's proof still accepts a `HEAD`, and so does [the hub's in two cases](bugs/a-mirrors-head-counted-as-access.md). |
 | Unfinished files | A safetensors writer that rests for seconds can give exit 8 in place of a wait. A cut checkpoint that is neither safetensors nor zip passes for whole. |
 | Engines | A vLLM update that lacks one projection in every expert is probably accepted. No GPU, quantized model or engine on several ranks has been run. |
 | A stream's pages | A caller that punches a hole between the check and the write charges the daemon for that write. |

@@ -30,7 +30,9 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 		s.Helping = view.Helping
 		s.Holdups = n.fleet.currentHoldups()
 		s.Warnings = slices.Concat(s.Warnings, aboutNames, aboutOrders, n.collector.Warnings(), transfers.Warnings)
-		s.Quorum = view.Isolated == ""
+		if s.Quorum = view.Isolated == ""; s.Quorum && n.core.Seceded() {
+			s.Warnings = append(s.Warnings, secededWarning)
+		}
 		s.Files, s.Rate, s.Diagnosis, s.Counts = transfers.Files, transfers.Pace.Rate, n.diagnose(transfers), n.counts(transfers.Counts)
 	})
 	if err != nil {
@@ -46,6 +48,9 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	}
 	return *s, nil
 }
+
+const secededWarning = "this site has gone on without most of its former machines, so it denies no identifier and undoes no drain; " +
+	"start them with their disks, or run `kettle give-up` if they are gone for good or have new disks"
 
 // diagnose says in a sentence what the pulls are waiting for or, if they are moving, what limits their speed.
 func (n *Node) diagnose(transfers transfer.Report) string {
