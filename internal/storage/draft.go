@@ -130,7 +130,7 @@ func (f *File) inherit() bool {
 	if !found || f.frozen {
 		return false
 	}
-	f.table, f.unread = proven.(*table), true
+	f.table, f.unread = proven.(*table).clone(), true // An upload may still look at the closed draft's.
 	f.allocate()
 	f.useHugePages()
 	f.announce()

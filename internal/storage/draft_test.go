@@ -71,6 +71,17 @@ func TestTheRealKeyTakesOverTheDraftsPieces(t *testing.T) {
 	}
 }
 
+func TestAClosedDraftSharesNoTableWithItsHeir(t *testing.T) {
+	s, store := newSample(fourPieces), openStore(t, vfs.OS{}, t.TempDir())
+	draft := openFile(t, store, s.draftKey())
+	check(t, put(draft, 0, &s.claims[0], s.piece(0)))
+	check(t, draft.Close())
+	check(t, store.Rename(t.Context(), s.draftKey(), s.key))
+	if s.write(t, openFile(t, store, s.key), 1); draft.Held().Test(1) {
+		t.Error("the draft, which has a lock of its own, sees the heir's writes")
+	}
+}
+
 func TestADraftOfOtherContentIsNotSealedUnderAKey(t *testing.T) {
 	s, store := newSample(fourPieces), openStore(t, vfs.OS{}, t.TempDir())
 	s.storeDraft(t, store, 0, 1, 2, 3)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -64,6 +65,12 @@ func sealedTable(layout manifest.Layout, h header, claims []Claim) *table {
 		return nil
 	}
 	return t
+}
+
+func (t *table) clone() *table {
+	c := *t
+	c.held, c.proofs = t.held.Clone(), slices.Clone(t.proofs)
+	return &c
 }
 
 func (t *table) has(piece int) bool {
