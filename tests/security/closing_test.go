@@ -18,6 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const lootName = "loot.safetensors"
@@ -95,6 +96,24 @@ func TestAHolderThatRestartsGivesOutNothingBeforeItHasAskedItsSite(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestAHolderThatReachesNobodyWhoHeardARefusalGivesOutNothing(t *testing.T) {
+	bait := listsShardOf(public, "thief/bait", lootName)
+	c := cluster.New(t, 0, public, bait)
+	c.Inject(hub.Fault{Kind: hub.RemoveFile, Path: lootName})
+	asker, holder := c.Serve(1)[0], remoteNode(c)
+	pullOK(c, holder, "", public.Name)
+	holder.Stop()
+	c.Hub.SetAccess(public.Name, hub.Private, token)
+	awaitRefusal(c, asker, "", public.Name)
+	asker.Stop()
+	holder.Boot()
+	var bug error
+	if holder.Start("kettle", "pull", "--data", holder.Data, bait.Name, "--to", t.TempDir(), "--timeout", "2m")().Code == 0 {
+		bug = errors.New("a stranger has the file")
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestASiteThatSawARepositoryPublicHearsThatItIsPrivateAgain(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // cues is an observer that closes a channel when "config" is placed, and calls a function when its pull waits for a claim.
@@ -132,6 +133,26 @@ func TestAMarkerThatAnotherMachinePlacesDuringAChangeIsRemoved(t *testing.T) {
 	if f.has("_SUCCESS") {
 		t.Error("the marker stays")
 	}
+}
+
+func TestARivalThatSeesNoLockMarksNoMixEvenForAMoment(t *testing.T) {
+	to, data, target := t.TempDir(), t.TempDir(), source.Target{Repo: "org/model", Revision: source.DefaultRevision}
+	defer (&localtest.Node{Commit: strings.Repeat("2", 40), Files: map[string]string{"_SUCCESS": "", "a": "2", "b": "2"}}).Serve(t, data)()
+	files := []source.Entry{{Path: "_SUCCESS"}}
+	f := newFolder(to, Request{Target: target}, source.Listing{Files: files}, files, cues{})
+	defer f.found.close()
+	f.markers = f.findMarkers(files)
+	f.markers.turns.path = t.TempDir() // As on NFS, the rival does not see this pull's flag.
+	var bug error
+	check(t, f.change(t.Context(), []string{"a"}, nil, func() error {
+		_, err := New(Request{Target: target, To: to}, cues{}).Run(t.Context(), local.Client{Data: data})
+		check(t, errors.Join(err, os.WriteFile(filepath.Join(to, "a"), []byte("1"), 0o644)))
+		if f.has("_SUCCESS") {
+			bug = errors.New("_SUCCESS is beside a file of each revision")
+		}
+		return nil
+	}))
+	knownissue.Expect(t, bug)
 }
 
 func TestTurnsOfOneKindOverlapAndAStoppedRivalIsWaitedForOnce(t *testing.T) {
