@@ -34,16 +34,16 @@ func (set stripeSet) pattern() uint64 { return uint64(set) * 0x5555555555555555 
 // route is the node's place in the plan for one release.
 type route struct {
 	parents [wire.Stripes]wire.Addr
-	// leading is as in wire.Plan. Relays are the stripes that the node does not probe, and early those that it takes while
+	// feeders, if there are any, stand in for the parents; see feeders.go.
+	feeders []feeder
+	// edge is as in wire.Plan. Relays are the stripes that the node does not probe, and early those that it takes while
 	// their pieces are still arriving at the parent.
-	leading       bool
+	edge          bool
 	relays, early stripeSet
 	// lastOlder is the stripe of the last request for a piece that had not been announced.
 	lastOlder stripeSet
 	// heard is when a parent last announced a piece.
 	heard time.Time
-	// loose is set once the node may also take pieces from its mates; see reviewRoute.
-	loose bool
 	// wide is set while one connection to a parent has fallen well behind, as it does when a core is the limit. Only then are more
 	// used, since TCP shares a port by connections, and they would take from the parent's other child.
 	wide bool
@@ -60,6 +60,9 @@ type announcement struct {
 
 // from returns the stripes that a neighbour supplies.
 func (r *route) from(n *neighbour) (set stripeSet) {
+	if r.feeds(n) {
+		return allStripes
+	}
 	for stripe, parent := range r.parents {
 		if n.is(parent) && !n.remote {
 			set |= 1 << stripe
@@ -77,10 +80,7 @@ func (f *file) route() *route {
 }
 
 // leftToPlan reports whether the plan keeps the mesh from asking the neighbour for the file.
-func (v *view) leftToPlan() bool {
-	r := v.file.route()
-	return r != nil && (!r.loose || v.neighbour.outside)
-}
+func (v *view) leftToPlan() bool { return v.file.route() != nil }
 
 // Follow takes the node's place in a plan, or the end of the plan.
 func (s *Swarm) Follow(m *wire.Plan) {
@@ -96,7 +96,7 @@ func (s *Swarm) Follow(m *wire.Plan) {
 		release.route = &route{}
 	}
 	r := release.route
-	r.leading, r.relays = m.Leading, allStripes&^stripeSet(m.Probes)
+	r.edge, r.relays = m.Edge, allStripes&^stripeSet(m.Probes)
 	s.chooseEarly(r)
 	for stripe, parent := range m.Parents {
 		if parent == r.parents[stripe] {
@@ -106,19 +106,26 @@ func (s *Swarm) Follow(m *wire.Plan) {
 		r.parents[stripe] = parent
 		r.fresh = slices.DeleteFunc(r.fresh, func(a announcement) bool { return wire.StripeOf(a.piece) == stripe })
 		r.watch.restart(s.now, stripe, int(m.Depth))
-		for _, f := range s.order {
-			if f.release == release && f.wants() {
-				s.connect(f, parent, true)
-			}
+		s.connectRelease(release, parent)
+	}
+	s.setFeeders(release, m.Feeders)
+}
+
+// connectRelease starts to trade the wanted files of a release with a peer.
+func (s *Swarm) connectRelease(release *release, peer wire.Addr) {
+	for _, f := range s.order {
+		if f.release == release && f.wants() {
+			s.connect(f, peer, true)
 		}
 	}
 }
 
-// cancelStripe withdraws the requests to a stripe's parent. The piece that is on its way may come, unless the stripe has stopped.
+// cancelStripe withdraws the requests to a stripe's parent. Only at the start may the piece that is on its way come. Later the
+// parent is probably being left for its slowness, and a piece that is being relayed holds up all that follows it on the links below.
 func (s *Swarm) cancelStripe(r *route, stripe int) {
 	for _, n := range s.neighbours {
 		for i, q := range n.requests {
-			coming := i == 0 && !q.ahead && r.watch.since.IsZero()
+			coming := i == 0 && !q.ahead && r.watch.starting(s.now, stripe)
 			if q.route == r && wire.StripeOf(q.piece) == stripe && !q.cancelled && !coming {
 				s.withdraw(n, q)
 			}
@@ -146,12 +153,12 @@ func (s *Swarm) invalidatePicks() {
 // noteFresh is called when a neighbour announces a piece that the node lacks.
 func (v *view) noteFresh(now time.Time, piece int) {
 	r := v.file.route()
-	if r == nil || !r.from(v.neighbour).has(piece) || v.has.Test(uint(piece)) {
+	if r == nil || len(r.feeders) > 0 || !r.from(v.neighbour).has(piece) || v.has.Test(uint(piece)) {
 		return
 	}
 	r.fresh, r.heard = append(r.fresh, announcement{v.file, piece, now}), now
 	if !v.neighbour.twin {
-		r.watch.announced(now, piece)
+		r.watch.announced(piece, v.file.layout.Length(piece))
 	}
 	for _, q := range v.neighbour.requests {
 		if q.ahead && q.file == v.file && q.piece == piece {
@@ -171,6 +178,10 @@ func (s *Swarm) followRoutes() {
 			continue
 		}
 		r := release.route
+		if len(r.feeders) > 0 {
+			s.askFeeders(r)
+			continue
+		}
 		var full stripeSet
 		var latest [wire.Stripes]announcement
 		r.fresh = slices.DeleteFunc(r.fresh, func(a announcement) bool {
@@ -205,6 +216,7 @@ func followed(planned []*release, n *neighbour) (follows wire.Follows) {
 		stripes := release.route.from(n)
 		follows.Stripes |= uint8(stripes)
 		follows.Early |= uint8(stripes & release.route.early)
+		follows.Edge = follows.Edge || (stripes != 0 && release.route.edge)
 	}
 	return follows
 }
@@ -225,7 +237,9 @@ func (n *neighbour) tellFollowed(follows wire.Follows) {
 func (s *Swarm) chooseEarly(r *route) {
 	const quick = 10 * time.Millisecond
 	gap := r.watch.gap()
-	r.early = r.relays
+	if r.early = r.relays; r.edge {
+		r.early = 0
+	}
 	for _, n := range s.neighbours {
 		if r.from(n) != 0 && (n.saved > 0 || (gap > 0 && (gap < quick || n.rate > coreRate))) {
 			r.early = 0
@@ -286,7 +300,7 @@ func (n *neighbour) window() float64 { return n.rate * (planHorizon + 2*n.roundT
 func (s *Swarm) askAhead(r *route, f *file, piece int) {
 	const leastAhead, mostAhead = 2, 8
 	n := s.neighbourAt(r.parents[wire.StripeOf(piece)], s.Site)
-	if n == nil || (r.loose && !n.outside) {
+	if n == nil {
 		return
 	}
 	for range min(leastAhead+planHorizon/cmp.Or(r.watch.gap(), time.Second), mostAhead) {
@@ -313,16 +327,25 @@ func (s *Swarm) nextFile(r *route, after *file) (next *file) {
 	return next
 }
 
+// open counts the requests that a parent can answer now.
+func (n *neighbour) open() (count int) {
+	for _, q := range n.requests {
+		if !q.ahead {
+			count++
+		}
+	}
+	return count
+}
+
+// needsWork reports whether a parent has fewer than so many such requests, or too few to keep its link busy.
+func (n *neighbour) needsWork(least int) bool {
+	return len(n.requests) < maxPlanned && (n.open() < least || float64(n.owed()) < n.window())
+}
+
 // askOlder requests one more piece that a parent has not announced, if the link needs more work. It reports whether it did.
 func (s *Swarm) askOlder(r *route, n *neighbour, stripes stripeSet) bool {
 	const leastRequests = 2
-	open := 0
-	for _, q := range n.requests {
-		if !q.ahead {
-			open++
-		}
-	}
-	if len(n.requests) >= maxPlanned || (open >= leastRequests && float64(n.owed()) >= n.window()) {
+	if !n.needsWork(leastRequests) {
 		return false
 	}
 	if len(n.requests) > 0 && s.now.Sub(r.heard) < r.watch.patience() { // It would hold up the next announced piece, for which the children wait.
@@ -333,7 +356,7 @@ func (s *Swarm) askOlder(r *route, n *neighbour, stripes stripeSet) bool {
 	if v == nil {
 		v, piece = s.picker.pickOlder(r, n, stripes&r.lastOlder)
 	}
-	if v == nil || (open > 0 && !v.sealed && r.watch.gap() == 0) {
+	if v == nil || (n.open() > 0 && !v.sealed && r.watch.gap() == 0) {
 		return false
 	}
 	v.tell()
@@ -373,14 +396,14 @@ func (p *picker) pickOlder(r *route, n *neighbour, stripes stripeSet) (best *vie
 
 // reviewRoutes acts on the symptoms of each route.
 func (s *Swarm) reviewRoutes() {
+	s.reviewChildren()
 	for _, release := range s.planned() {
 		s.reviewRoute(release)
 	}
 }
 
-// reviewRoute has the coordinator look for a machine that has stopped. At other trouble the node leaves the plan, which ends
-// it for all. But where the links between racks are the limit, the mesh can take over inside one rack, and the trees go on
-// between them. The route is then loose.
+// reviewRoute tells the coordinator of a stripe that has stopped, and of an idle port. If a stop is not mended, the node leaves
+// the plan, which ends it for all.
 func (s *Swarm) reviewRoute(release *release) {
 	r := release.route
 	if s.now.Sub(release.pausedUntil) < leastPatience { // The others' pauses end a little sooner or later.
@@ -395,31 +418,22 @@ func (s *Swarm) reviewRoute(release *release) {
 			lacked |= f.lackedStripes()
 		}
 	}
-	lost, imports := false, false
-	for _, parent := range r.parents {
-		n := s.neighbourAt(parent, s.Site)
-		lost, imports = lost || n == nil, imports || (n != nil && n.outside)
-	}
 	s.chooseEarly(r)
+	lost := s.neighbourAt(r.parents[0], s.Site) == nil || s.neighbourAt(r.parents[1], s.Site) == nil
 	symptom := r.watch.review(s.now, lacked, lost)
+	complain := func(m wire.PlanFailing) {
+		m.Release = release.number
+		s.Tell(&m)
+	}
 	switch {
-	case symptom == noSymptom:
-	case symptom == stopped:
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.StripeStopped})
-	case symptom == lagging && r.leading && imports:
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.SlowSource})
-	case symptom == lagging && r.leading:
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.RackLags})
-		r.loose = true
-		s.invalidatePicks()
-	case symptom == idle && r.loose:
-	case symptom == idle && s.Rack != "":
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.SlowSource})
-		r.loose = true
-		s.invalidatePicks()
-	default:
-		s.Tell(&wire.PlanFailing{Release: release.number, Trouble: wire.LeftPlan})
+	case symptom == abandoned:
+		complain(wire.PlanFailing{Trouble: wire.LeftPlan})
 		s.leavePlan(release)
+	case symptom == stopped:
+		complain(wire.PlanFailing{Trouble: wire.StripeStopped})
+	}
+	if rate := r.watch.spareRate(s.now, lacked&^r.relays); rate > 0 {
+		complain(wire.PlanFailing{Trouble: wire.SlowSource, Rate: int64(rate)})
 	}
 }
 
