@@ -124,6 +124,10 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An offline job was refused a right folder](an-offline-job-was-refused-a-right-folder.md)
 - [A vLLM update kept half of every expert](an-update-kept-half-of-every-expert.md)
 - [Each forgotten listing listed every copy](each-forgotten-listing-listed-every-copy.md)
+- [A closed draft shared its table with the real file](a-draft-shared-its-table.md)
+- [A failed seal freed the files of a pack](a-failed-seal-freed-a-packs-files.md)
+- [A growing file with an old date was delivered cut](a-growing-file-with-an-old-date-was-cut.md)
+- [A mirror's HEAD counted as access](a-mirrors-head-counted-as-access.md)
 
 ## Found after 0.2.0
 
