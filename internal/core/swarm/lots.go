@@ -82,6 +82,10 @@ func (s *Swarm) Allot(m *wire.Allot) {
 			l = before[i]
 		}
 		l.whole = l.whole && l.From == given.From && l.To == given.To && len(given.Files) <= len(l.Files)
+		if l.Weight > 0 && given.Weight > 0 && a.last != nil { // The lot stays as many bytes ahead as it is.
+			scale := float64(l.Weight) / float64(given.Weight)
+			l.clock, l.piece = start+(l.clock-start)*scale, l.piece*scale
+		}
 		l.Lot, a.lots = given, append(a.lots, l)
 		for fingerprint := range given.Files.All() {
 			a.byFile[fingerprint] = l

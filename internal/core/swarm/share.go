@@ -10,8 +10,8 @@ import (
 
 // There is one rule for sharing a port, in either direction. The release with the least left goes first, and the others
 // have what it cannot use. An uplink supplies other machines, each of which waits for its own release, so there a release must have
-// much less left, or it gets an equal share. On a holder's uplink, the releases that other holders can supply come last. Package
-// coordinator/share names those, and applies the rule to the links that no single node sees.
+// much less left, or it gets an equal share. The uplink of a scarce holder follows lots.go instead. Package coordinator/share
+// applies the rule to the links that no single node sees.
 //
 // TCP shares a link equally between connections, so a release goes first by there being fewer transfers of the others.
 
