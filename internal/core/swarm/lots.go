@@ -329,14 +329,3 @@ func nextAround(pieces *bitset.BitSet, from int) int {
 	}
 	return from
 }
-
-// lots counts those that the neighbour wants. The fewer they are, the more of its port it has for passing a piece on.
-func (n *neighbour) lots() int {
-	var lots []*lot
-	for _, v := range n.views {
-		if l := v.file.allotted.lot; l != nil && v.wants && !slices.Contains(lots, l) {
-			lots = append(lots, l)
-		}
-	}
-	return len(lots)
-}
