@@ -40,7 +40,7 @@ var frames = [...]Message{
 	10: CoordinatorInfo{}, 11: Relay{}, 12: Join{}, 13: Goodbye{}, 14: Heartbeat{}, 15: Report{},
 	16: Lease{}, 17: Revoke{}, 18: Prove{}, 19: Introduce{}, 20: Notice{},
 	21: ReplicateBudget{}, 22: ReplicateAck{}, 23: Remind{}, 24: GiveUp{}, bundleFrame: Bundle{}, 26: Receipt{},
-	27: Plan{}, 28: PlanFailing{}, 29: Follows{}, 58: Pause{}, 60: Export{}, 63: Allot{},
+	27: Plan{}, 28: PlanFailing{}, 29: Follows{}, 58: Pause{}, 59: Allot{}, 60: Export{},
 
 	30: Lookup{}, 31: Answer{}, 32: Withdraw{}, 33: Recall{}, 34: Memory{}, 35: Probe{},
 	36: UsesHub{}, 37: LookupProgress{}, 38: Correction{}, 39: Refusal{},

@@ -36,7 +36,8 @@ const (
 // Allot tells a holder, for whose port several releases compete, which pieces it is to send before any others. It replaces any
 // earlier one.
 type Allot struct {
-	Lots []Lot `cbor:"1,keyasint,omitempty"`
+	// Field 1 is taken: older releases have a list of numbers there.
+	Lots []Lot `cbor:"2,keyasint,omitempty"`
 }
 
 // Lot is some files that the same few holders have, and that the same releases wait for.

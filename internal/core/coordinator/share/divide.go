@@ -2,6 +2,7 @@ package share
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -37,17 +38,22 @@ func (s *Sharer) divide(lots []*lot) {
 	for _, d := range demands {
 		d.weigh(demands)
 	}
+	owners := s.owners
 	s.assignOwners(demands)
 	// The lots with the least choice come first, and then the largest.
 	lots = slices.Clone(lots)
 	slices.SortStableFunc(lots, func(a, b *lot) int {
 		return cmp.Or(cmp.Compare(len(a.holders), len(b.holders)), cmp.Compare(b.demands[0].size, a.demands[0].size))
 	})
-	loads, users := map[*availability.Member]float64{}, map[*availability.Member][]*demand{}
+	// Holders repeat the pieces that are on their way when parts change hands, so a new division must be clearly better.
+	const worthwhile = 0.85
+	if kept := s.pourAll(lots, s.parts); s.pourAll(lots, nil) > worthwhile*kept && maps.Equal(owners, s.owners) {
+		s.pourAll(lots, s.parts)
+	}
+	s.parts = map[uint64][]int{}
+	users := map[*availability.Member][]*demand{}
 	for _, l := range lots {
-		l.pour(loads, func(m *availability.Member) bool {
-			return s.owners[m] == 0 || slices.ContainsFunc(l.demands, func(d *demand) bool { return d.release == s.owners[m] })
-		})
+		s.parts[l.id] = l.parts
 		for i, m := range l.holders {
 			if d := l.demands[0]; l.parts[i] > 0 && d.main == l && (!d.urgent || s.owners[m] == d.release) {
 				users[m] = append(users[m], d)
@@ -55,6 +61,30 @@ func (s *Sharer) divide(lots []*lot) {
 		}
 	}
 	s.chooseSources(demands, users)
+}
+
+// pourAll gives the lots their parts, but for those that are to keep some, and returns the greatest load of a holder.
+func (s *Sharer) pourAll(lots []*lot, keep map[uint64][]int) (most float64) {
+	loads := map[*availability.Member]float64{}
+	for _, l := range lots {
+		if l.parts = keep[l.id]; len(l.parts) != len(l.holders) {
+			l.parts = nil
+		}
+		for i, places := range l.parts {
+			loads[l.holders[i]] += float64(l.scarce) * float64(places) / wire.Places
+		}
+	}
+	for _, l := range lots {
+		if l.parts == nil {
+			l.pour(loads, func(m *availability.Member) bool {
+				return s.owners[m] == 0 || slices.ContainsFunc(l.demands, func(d *demand) bool { return d.release == s.owners[m] })
+			})
+		}
+	}
+	for _, load := range loads {
+		most = max(most, load)
+	}
+	return most
 }
 
 // chooseSources keeps each release's plan away from the holders that others use, unless it has no choice. That is settled anew only when

@@ -45,6 +45,8 @@ type allotter struct {
 	// outline changes with the releases, the files and the holders of the last division.
 	outline uint64
 	told    []*availability.Member
+	// parts are those of the last division, by lot.
+	parts map[uint64][]int
 	// owners are the holders that a release has to itself.
 	owners map[*availability.Member]uint64
 	// sources says where each release's plan may start, and rivals stands for the releases that it was worked out for.

@@ -117,6 +117,15 @@ func TestEachScarcePieceIsAllottedOnceAndTheHoldersHaveEqualLoads(t *testing.T) 
 	if s.MayPlan(1, s.member(1)) {
 		t.Error("a plan may start at a holder that other releases need")
 	}
+	before := s.part(1, releases)
+	for range allotPause / tick {
+		s.wants(10+releases-1, releases-1, 20)
+		s.tick()
+	}
+	if after := s.part(1, releases); after.From != before.From || after.To != before.To {
+		t.Errorf("a little progress has changed a part from %v to %v", before, after)
+	}
+	s.wants(10+releases-1, releases-1, 0)
 	s.tracker.SetPresent(s.member(6), false)
 	s.tick()
 	s.checkDivision(t, releases, holders[:5]...)
