@@ -85,9 +85,13 @@ func (n *Node) Want(key source.Key, want wire.Want) {
 	h.want = want
 	h.used = n.now
 	h.onAgreed = nil // The caller must wait for the new seal.
-	// The end of the node's last download is reported at once. The next pull may evict files, and the coordinator
-	// chooses who keeps each file among the copies that it knows to be sealed.
-	n.touch(h, h.state != wire.Sealed || n.wanted == 0)
+	if h.state == wire.Partial && n.opening(h) {
+		n.touchOpening(h)
+	} else {
+		// The end of the node's last download is reported at once. The next pull may evict files, and the coordinator
+		// chooses who keeps each file among the copies that it knows to be sealed.
+		n.touch(h, h.state != wire.Sealed || n.wanted == 0)
+	}
 	if want.Any() && h.helping == wire.Cached {
 		n.storeCached(h)
 	} else if want.Any() {
@@ -118,10 +122,14 @@ func (n *Node) Loaded(key source.Key, state wire.State, held *bitset.BitSet, id 
 	if h == nil || !h.open {
 		return
 	}
-	// A finished download need not be reported at once, since its pieces have been reported already. The exception is a
-	// file with a URL key, whose identifier the coordinator has to compare with those of the other copies.
-	finished := h.state == wire.Partial && state == wire.Sealed
-	n.touch(h, !finished || key.Kind == source.URL)
+	if h.state == wire.Partial && state == wire.Partial && n.opening(h) {
+		n.touchOpening(h)
+	} else {
+		// A finished download need not be reported at once, since its pieces have been reported already. The exception is a
+		// file with a URL key, whose identifier the coordinator has to compare with those of the other copies.
+		finished := h.state == wire.Partial && state == wire.Sealed
+		n.touch(h, !finished || key.Kind == source.URL)
+	}
 	h.state = state
 	h.id = id
 	h.bits = nil

@@ -12,11 +12,15 @@ import (
 // only for the sake of the same release.
 const peerRequestPause = 450 * time.Millisecond
 
+// openingPatience is how long the news of a pull waits for the rest of its files to be opened. The next input or tick then sends it.
+const openingPatience = 25 * time.Millisecond
+
 // reporter is the state of the reports that the node sends during one session with a coordinator.
 type reporter struct {
 	session wire.Link
 	first   bool
 	urgent  bool
+	opening time.Time // since when some news has waited for files to be opened, or zero
 	sent    time.Time // by the host's time, because the coordinator goes on counting while this node is paused
 	term    uint64    // as last reported
 	stamp   uint64    // likewise
@@ -38,6 +42,17 @@ func (n *Node) touch(h *holding, urgent bool) {
 	}
 }
 
+// touchOpening puts a holding in a report that goes once every wanted file is open. A pull opens its files side by side, and
+// a report for each would multiply the coordinator's work just when thousands of members wait for it.
+func (n *Node) touchOpening(h *holding) {
+	if n.touch(h, false); n.reporter.opening.IsZero() {
+		n.reporter.opening = n.now
+	}
+}
+
+// opening reports whether a file is wanted, and the host has yet to say what it holds.
+func (n *Node) opening(h *holding) bool { return h.want.Any() && n.swarm.Held(h.key) == nil }
+
 // report sends the coordinator what has changed, if a report is due or urgent. Reports also show that the node is
 // alive.
 func (n *Node) report() {
@@ -48,6 +63,9 @@ func (n *Node) report() {
 	stamp := n.election.Stamp()
 	r.urgent = r.urgent || term != r.term || (r.stamp == 0 && stamp != 0) || (r.saving && !n.election.Saving())
 	r.urgent = n.election.TakePrompt() || r.urgent
+	if !r.opening.IsZero() && (n.now.Sub(r.opening) >= openingPatience || !slices.ContainsFunc(n.open, n.opening)) {
+		r.urgent = true
+	}
 	now := n.clock.host(n.now)
 	if r.session == nil || (!r.first && !r.urgent && now.Sub(r.sent) < n.election.Interval()-busyTick/2) {
 		return
@@ -158,7 +176,7 @@ func (n *Node) describe(h *holding) wire.Holding {
 	if h.recovering && (h.state == wire.Gone || h.state == wire.Partial) {
 		d.State, d.Held = wire.Unproven, nil
 	}
-	d.Opening = h.storing || (h.want.Any() && n.swarm.Held(h.key) == nil)
+	d.Opening = h.storing || n.opening(h)
 	d.Helping = h.helping
 	d.Replaced, h.replaced = h.replaced, nil
 	if h.key.Kind == source.URL {
