@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"time"
 )
 
 // Bundle carries the messages of many sessions between a group's leader and the coordinator.
@@ -11,10 +12,22 @@ type Bundle struct {
 	Items Items `cbor:"1,keyasint,omitempty"`
 	// Taken is how many more bundles with items the sender has received.
 	Taken int `cbor:"2,keyasint,omitzero"`
+	// Remembers is set, in its first bundle, by a sender that understands a Repeat.
+	Remembers bool `cbor:"3,keyasint,omitzero"`
 }
 
-// bundleFrame is its frame type.
-const bundleFrame = 25
+// bundleFrame is its frame type, and repeatFrame that of a Repeat.
+const bundleFrame, repeatFrame = 25, 200
+
+// Repeat stands for an Answer that differs from an earlier one on its trunk only in Stamp and Age. It exists only as an item.
+type Repeat struct {
+	// Back is 1 for the latest whole answer with a listing, 2 for the one before, and so on.
+	Back  int           `cbor:"1,keyasint"`
+	Stamp int64         `cbor:"2,keyasint,omitzero"`
+	Age   time.Duration `cbor:"3,keyasint,omitzero"`
+}
+
+func (r *Repeat) valid() bool { return r.Back > 0 }
 
 // MaxItems bounds Bundle.Items.
 const MaxItems = 512
@@ -35,13 +48,36 @@ func (items Items) MarshalBinary() ([]byte, error) {
 	var out bytes.Buffer
 	for _, item := range items {
 		out.Write(binary.AppendUvarint(out.AvailableBuffer(), item.Channel))
-		if item.Message == nil {
-			out.Write(make([]byte, HeaderLength))
-		} else if err := Encode(&out, item.Message); err != nil {
+		if err := encodeItem(&out, item.Message); err != nil {
 			return nil, err
 		}
 	}
 	return out.Bytes(), nil
+}
+
+func encodeItem(out *bytes.Buffer, m Message) error {
+	var header [HeaderLength]byte
+	switch m.(type) {
+	case nil:
+		out.Write(header[:])
+		return nil
+	case *Repeat:
+		body, err := encoding.Marshal(m)
+		PutHeader(header[:], repeatFrame, len(body))
+		out.Write(header[:])
+		out.Write(body)
+		return err
+	default:
+		return Encode(out, m)
+	}
+}
+
+func decodeItem(frame byte, body []byte) (Message, error) {
+	if frame != repeatFrame {
+		return Decode(frame, body)
+	}
+	repeat := new(Repeat)
+	return repeat, decodeInto(repeat, body)
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler. It skips the kinds of message that this release does not know.
@@ -55,7 +91,7 @@ func (items *Items) UnmarshalBinary(data []byte) error {
 		if data = data[n+HeaderLength:]; err != nil || length > len(data) || frame == bundleFrame {
 			return errors.Join(errItems, err)
 		}
-		m, err := Decode(frame, data[:length])
+		m, err := decodeItem(frame, data[:length])
 		if err != nil {
 			return err
 		}

@@ -18,6 +18,8 @@ func TestABundlesItemsAreChecked(t *testing.T) {
 		"a message and an end": {wire.Items{{Channel: 300, Message: &wire.Report{Term: 3}}, {Channel: 300}}, nil},
 		"a bundle in a bundle": {wire.Items{{Message: &wire.Bundle{}}}, wire.ErrGarbled},
 		"an invalid message":   {wire.Items{{Message: &wire.Heartbeat{}}}, wire.ErrGarbled},
+		"a repeat":             {wire.Items{{Channel: 1, Message: &wire.Repeat{Back: 2, Stamp: 3, Age: -4}}}, nil},
+		"a repeat of nothing":  {wire.Items{{Message: &wire.Repeat{}}}, wire.ErrGarbled},
 		"too many":             {slices.Repeat(wire.Items{{}}, wire.MaxItems+1), wire.ErrGarbled},
 	} {
 		var frame bytes.Buffer

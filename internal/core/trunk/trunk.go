@@ -34,6 +34,11 @@ type Trunk struct {
 	queued int
 	// sent and taken count the bundles that each end has yet to acknowledge.
 	sent, taken int
+
+	// told and heard are the listings that have gone each way; see repeat.go. Greeted is set once a bundle has been sent,
+	// and mayRepeat once the other end has said that it remembers.
+	told, heard        answers
+	greeted, mayRepeat bool
 }
 
 type weighed struct {
@@ -69,6 +74,7 @@ func (t *Trunk) Send(channel uint64, m wire.Message) {
 	if t.ends[channel] == nil {
 		return
 	}
+	m = t.shorten(m)
 	item := weighed{wire.Item{Channel: channel, Message: m}, wire.Weight(m)}
 	if t.queued+item.weight > maxQueued {
 		t.queue, t.queued = nil, maxQueued // No later message may pass the one that is lost.
@@ -87,8 +93,10 @@ func (t *Trunk) Close(channel uint64) {
 // Closed forgets a channel that the other end has closed.
 func (t *Trunk) Closed(channel uint64) { delete(t.ends, channel) }
 
-// Take acknowledges a bundle from the other end, whose items the caller then deals with.
+// Take acknowledges a bundle from the other end, and makes its answers whole. The caller then deals with the items.
 func (t *Trunk) Take(bundle *wire.Bundle) {
+	t.mayRepeat = t.mayRepeat || bundle.Remembers
+	t.restore(bundle.Items)
 	t.sent = max(t.sent-bundle.Taken, 0)
 	if len(bundle.Items) > 0 {
 		t.taken++
@@ -98,18 +106,24 @@ func (t *Trunk) Take(bundle *wire.Bundle) {
 // Flush sends what is queued, as far as the window allows.
 func (t *Trunk) Flush() {
 	for ; len(t.queue) > 0 && t.sent < window; t.sent++ {
-		bundle, weight := &wire.Bundle{Taken: t.taken}, 0
+		bundle, weight := t.newBundle(), 0
 		for len(t.queue) > 0 && len(bundle.Items) < wire.MaxItems && (weight == 0 || weight+t.queue[0].weight <= bundleWeight) {
 			bundle.Items, weight = append(bundle.Items, t.queue[0].Item), weight+t.queue[0].weight
 			t.queue[0], t.queue = weighed{}, t.queue[1:]
 		}
-		t.queued, t.taken = t.queued-weight, 0
+		t.queued -= weight
 		t.link.Send(bundle)
 	}
 	if t.taken >= window/2 {
-		t.link.Send(&wire.Bundle{Taken: t.taken})
-		t.taken = 0
+		t.link.Send(t.newBundle())
 	}
+}
+
+// newBundle returns an empty bundle, which the caller must send.
+func (t *Trunk) newBundle() *wire.Bundle {
+	bundle := &wire.Bundle{Taken: t.taken, Remembers: !t.greeted}
+	t.taken, t.greeted = 0, true
+	return bundle
 }
 
 // Open opens a channel that the other end has begun, and returns it as a link to its member. Nobody is told of the end of such a
