@@ -31,15 +31,14 @@ func (s *Swarm) Export(m *wire.Export) {
 		s.announce(f)
 		return
 	}
+	if !s.now.Before(f.entry.appointed) {
+		f.entry.rounds = 0
+	}
 	f.entry.appointed, f.entry.exporter = s.now.Add(wire.ExportTerm), m.Exporter
 	for _, v := range slices.Clone(f.views) {
-		if !s.leftToExporter(v) {
-			continue
+		if s.leftToExporter(v) {
+			s.decline(v)
 		}
-		if n := v.neighbour; n.last.Key == f.key && n.link.Queued() > 0 { // The exporter would not know of the piece, and send it again.
-			s.Host.CancelUpload(n.link, n.last.ID)
-		}
-		s.decline(v)
 	}
 }
 
@@ -144,12 +143,38 @@ func (k *rack) hearExported(n *neighbour, f *file, m *wire.Exported) {
 func (f *file) unexported() *bitset.BitSet {
 	pieces := f.held.Clone()
 	pieces.InPlaceDifference(&f.entry.abroad)
+	var once bitset.BitSet
 	for _, v := range f.views {
-		if v.has != nil && v.neighbour.outside && !v.neighbour.slow {
+		switch {
+		case v.has == nil || !v.neighbour.outside || v.neighbour.slow:
+		case f.entry.rounds < 2:
 			pieces.InPlaceDifference(v.has)
+		default:
+			pieces.InPlaceDifference(once.Intersection(v.has))
+			once.InPlaceUnion(v.has)
 		}
 	}
 	return pieces
+}
+
+// reviewRounds is called at each tick. A piece that has been sent may never have arrived, or its receiver may have stopped. Few
+// would ask for just that piece. So once an exporter has sent all, it begins again with the pieces that no neighbour is known to
+// have, and then with those that only one has.
+func (k *rack) reviewRounds(files []*file) {
+	exports := func(f *file) bool {
+		return f.entry.exporter && f.state == wire.Sealed && k.now.Before(f.entry.appointed) &&
+			slices.ContainsFunc(f.views, func(v *view) bool { return v.wants && v.neighbour.outside })
+	}
+	if k.now.Sub(k.roundBegan) < sampleTime || slices.ContainsFunc(files, func(f *file) bool { return exports(f) && f.unexported().Any() }) {
+		return
+	}
+	for _, f := range files {
+		if exports(f) {
+			f.entry.abroad.ClearAll()
+			f.entry.rounds++
+			k.roundBegan = k.now
+		}
+	}
 }
 
 // exportsFor returns the first file that a neighbour in another rack wants, and of which pieces have yet to leave this
@@ -159,7 +184,8 @@ func (n *neighbour) exportsFor() (*file, *bitset.BitSet) {
 		if !n.outside || !v.wants || !v.file.steersExports() || v.file.route() != nil {
 			continue
 		}
-		if pieces := v.file.unexported(); pieces.Any() {
+		pieces := v.file.unexported()
+		if pieces.InPlaceDifference(v.has); pieces.Any() {
 			return v.file, pieces
 		}
 	}

@@ -39,8 +39,9 @@ type rack struct {
 	hoards   hoardWatch
 	fromMate time.Time
 	// These are for export.go and owner.go.
-	lead      lead
-	ownership ownership
+	lead       lead
+	roundBegan time.Time
+	ownership  ownership
 	// These are for holder.go. HolderExported is when a holder in the rack last sent a piece to another.
 	outlet         outlet
 	holderExported time.Time
@@ -58,6 +59,7 @@ type entry struct {
 	exporter  bool
 	// abroad are the pieces that have crossed the rack's link; see export.go.
 	abroad  bitset.BitSet
+	rounds  int  // how often an exporter has begun again
 	exports bool // as in wire.Bitfield
 	// changed is set if the other gateways have yet to hear which pieces the node is bringing now, and listed while the
 	// file is in Swarm.promising.

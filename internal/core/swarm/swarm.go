@@ -260,6 +260,7 @@ func (s *Swarm) Tick() {
 	}
 	s.rack.reviewHoards(s.order)
 	s.rack.reviewLead(s.order)
+	s.rack.reviewRounds(s.order)
 	s.reviewOwnership()
 	s.shareVerdict()
 	s.slots.updateSlots(s.order)
