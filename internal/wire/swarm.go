@@ -124,6 +124,8 @@ type Uplink struct {
 	Outruns bool `cbor:"8,keyasint,omitzero"`
 	// Carries says that the node brings pieces into its rack alone, and that the other gateways should stand by.
 	Carries bool `cbor:"9,keyasint,omitzero"`
+	// Roomy says that one transfer from a machine nearby is much faster than the node's whole download, so that ports are not the limit.
+	Roomy bool `cbor:"10,keyasint,omitzero"`
 }
 
 // Cancel asks the receiver to refuse a request if it still can.

@@ -114,14 +114,15 @@ func oneInEachRack(holdings []*availability.Holding) (firsts []*availability.Hol
 func (e *export) needed(r *availability.Rack) bool {
 	outruns := slices.ContainsFunc(r.Gateways, func(h *availability.Holding) bool { return h.Member.Uplink.Outruns })
 	_, exported := e.abroad[r]
-	return outruns || (count(r.Holdings, sealed) > 1 && (exported || farToGo(r)))
+	return outruns || (count(r.Holdings, sealed) > 1 && (exported || heldUp(r)))
 }
 
-// farToGo reports whether most of a sample of those that wait for a file outside a rack lack over a quarter of it.
-func farToGo(r *availability.Rack) bool {
+// heldUp reports whether most of a sample of those that wait for a file outside a rack lack over a quarter of it, while their
+// ports have room. Where ports are the limit, one exporter could only do less than several.
+func heldUp(r *availability.Rack) bool {
 	wanters, far, near := r.Holdings[0].File().Tally().Wanters, 0, 0
 	for i := 0; i < len(wanters); i += len(wanters)/leastImporters + 1 {
-		if held := wanters[i].Held(); wanters[i].Rack() != r && 4*held.Count() < 3*held.Len() {
+		if held := wanters[i].Held(); wanters[i].Rack() != r && wanters[i].Member.Uplink.Roomy && 4*held.Count() < 3*held.Len() {
 			far++
 		} else if wanters[i].Rack() != r {
 			near++

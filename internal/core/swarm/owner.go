@@ -30,6 +30,8 @@ type ownership struct {
 	// the highest since the verdict changed.
 	intake     sample
 	rate, best float64
+	// samples counts those of the present download.
+	samples int
 	// asked is when the coordinator was last asked for more neighbours ahead of a report.
 	asked time.Time
 }
@@ -38,7 +40,12 @@ type ownership struct {
 func (s *Swarm) reviewOwnership() {
 	k, o := s.rack, &s.rack.ownership
 	if took := s.now.Sub(o.intake.began); took >= sampleTime/2 {
-		o.rate += (float64(s.down.received-o.intake.bytes)/took.Seconds() - o.rate) / 4
+		if s.down.received > o.intake.bytes {
+			o.samples++
+		} else if !slices.ContainsFunc(s.order, (*file).wants) {
+			o.samples = 0
+		}
+		o.rate += (float64(s.down.received-o.intake.bytes)/took.Seconds() - o.rate) / float64(min(max(o.samples, 1), 4))
 		o.intake, o.best = sample{s.now, s.down.received}, max(o.best, o.rate)
 	}
 	if carries := k.owns(s.order) && k.canCarry(); carries != o.carries {
@@ -76,6 +83,12 @@ func (k *rack) canCarry() bool {
 	}
 	fromMates := k.now.Sub(k.fromMate) < k.now.Sub(o.changed) && k.now.Sub(o.changed) > sampleTime
 	return fromMates && outside > 0 && min(k.toMates(), k.down.usual.mates) > max(portToSpare*o.rate, lateFactor*outside)
+}
+
+// roomy is as in wire.Uplink. The first samples of a download say nothing, since it has yet to pick up speed.
+func (k *rack) roomy() bool {
+	const settled = 3
+	return k.ownership.samples >= settled && k.down.usual.mates > 2*portToSpare*k.ownership.rate
 }
 
 // toMates returns the median of the rates that mates have stated in their requests, or zero.

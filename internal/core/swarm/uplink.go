@@ -115,6 +115,7 @@ func (s *Swarm) Uplink() wire.Uplink {
 		Hoards:   s.rack.hoarding(),
 		Outruns:  s.rack.outruns(),
 		Carries:  s.rack.ownership.carries,
+		Roomy:    s.rack.roomy(),
 		Capped:   s.now.Sub(u.capped) < forgetRateAfter,
 	}
 }
