@@ -133,6 +133,9 @@ func (k *rack) yieldsToOtherSide(n *neighbour) bool {
 		return false
 	}
 	f := n.scarceFile()
+	if f != nil && matesTurn && k.slots.freeSlots() < 1.5 { // Between two pieces the mates would lose their slot, until a slow upload ends.
+		return true
+	}
 	return f != nil && slices.ContainsFunc(f.views, func(v *view) bool {
 		other := v.neighbour
 		return v.wants && other.outside != n.outside && !other.slow && other.inLine()
