@@ -34,11 +34,17 @@ var ErrUnwanted = errcode.New(errcode.NoSpace, "no pull wants the file any more"
 
 // Reserve is [storage.Store.Reserve], but evicts cache if it needs the room. It may also evict the ordered releases that yield
 // to this need, and to no other.
-func (g *Collector) Reserve(ctx context.Context, need storage.Need, yielding ...inventory.Release) (r *storage.Reservation, _ error) {
+func (g *Collector) Reserve(ctx context.Context, need storage.Need, yielding ...inventory.Release) (*storage.Reservation, error) {
+	return g.ReserveSaying(ctx, need, nil, yielding...)
+}
+
+// ReserveSaying is Reserve, and tells waiting, unless that is nil, of the readers that hold it up. The reason begins as [ErrReadByPeers].
+func (g *Collector) ReserveSaying(ctx context.Context, need storage.Need, waiting func(reason string), yielding ...inventory.Release,
+) (r *storage.Reservation, _ error) {
 	err := g.withRoom(ctx, func() (err error) {
 		r, err = g.cfg.Store.Reserve(need)
 		return err
-	}, func() (storage.Need, []source.Key, error) { return need, nil, nil }, yielding...)
+	}, func() (storage.Need, []source.Key, error) { return need, nil, nil }, waiting, yielding...)
 	return r, err
 }
 
@@ -48,7 +54,7 @@ func (g *Collector) Open(ctx context.Context, key source.Key) (file *storage.Fil
 	err := g.withRoom(ctx, func() (err error) {
 		file, err = g.cfg.Store.Open(ctx, key)
 		return err
-	}, g.needOfPull(key))
+	}, g.needOfPull(key), nil)
 	if err == nil && g.cfg.Store.Kept(key) && g.cfg.Store.Overwritable(key) { // It had lost its data, and has borrowed a twin's.
 		offer(g.keptChanged, struct{}{})
 	}
@@ -57,7 +63,7 @@ func (g *Collector) Open(ctx context.Context, key source.Key) (file *storage.Fil
 
 // Admit makes room as Open does, for a file that is open already.
 func (g *Collector) Admit(ctx context.Context, key source.Key, file *storage.File) error {
-	return g.withRoom(ctx, file.Admit, g.needOfPull(key))
+	return g.withRoom(ctx, file.Admit, g.needOfPull(key), nil)
 }
 
 // WithRoomFor calls write, which takes some bytes on the store's disk, and again after making room if it found none.
@@ -109,12 +115,12 @@ func (g *Collector) ExpectRoom(after time.Duration) {
 }
 
 // withRoom calls take, which sets room aside, and again after making the room if there was none.
-func (g *Collector) withRoom(ctx context.Context, take func() error, wanted demand, yielding ...inventory.Release) error {
+func (g *Collector) withRoom(ctx context.Context, take func() error, wanted demand, waiting func(string), yielding ...inventory.Release) error {
 	defer offer(g.nudge, struct{}{})
 	if err := take(); !errcode.Is(err, errcode.NoSpace) {
 		return err
 	}
-	return g.untilExpected(func() error { return g.evictFor(ctx, take, wanted, yielding) })
+	return g.untilExpected(func() error { return g.evictFor(ctx, take, wanted, waiting, yielding) })
 }
 
 // untilExpected repeats a search for room while it fails, and what [Collector.ExpectRoom] has announced so far may yet come.
@@ -127,7 +133,7 @@ func (g *Collector) untilExpected(search func() error) error {
 	}
 }
 
-func (g *Collector) evictFor(ctx context.Context, take func() error, wanted demand, yielding []inventory.Release) error {
+func (g *Collector) evictFor(ctx context.Context, take func() error, wanted demand, waiting func(string), yielding []inventory.Release) error {
 	for deadline, tries := time.Now().Add(roomPatience), 0; ; time.Sleep(roomPause) {
 		var again, soon bool
 		err := g.onDuty(ctx, func() (err error) {
@@ -143,9 +149,12 @@ func (g *Collector) evictFor(ctx context.Context, take func() error, wanted dema
 			return err
 		})
 		if late := time.Now().After(deadline); soon && late {
-			return errcode.New(errcode.NoSpace, "%v; %w", err, ErrReadByPeers)
+			return errcode.New(errcode.NoSpace, "%v; %w", err, g.readByPeers())
 		} else if late || !again && !soon {
 			return err
+		} else if soon && waiting != nil {
+			waiting(g.readByPeers().Error())
+			waiting = nil
 		}
 	}
 }
