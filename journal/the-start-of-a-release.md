@@ -52,6 +52,9 @@ The simulation opens files in fewer batches than a daemon does, and its listings
 
 The waits of the 432 measure the host. Most of that site had no leader, since groups begin at 256 members. A site of half old and half new daemons finished, with every byte right.
 
+Reports that wait could have slowed a pull of many small files. With 3,000 files and 16 daemons on three cores, the worst waits were 11.3, 12.2 and 13.2 s before and 12.3, 12.5 and 12.4 s after, from the hub.
+From another site they were 15.0, 15.1 and 14.5 s before, and 13.7, 14.6 and 14.5 s after.
+
 **So the coordinator does less, but no run shows a link that fills sooner.** Once everyone has been introduced, the first pieces must still spread from one holder to 250 racks. In the simulation the links are
 at a third of their rate after 0.5 s, and at 60% after a second. That ramp belongs to the mesh, and is what stands in the way.
 
