@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -44,6 +46,8 @@ type importManner struct {
 	part      source.Part
 	// show is told the progress every second.
 	show func(percent int64)
+	// waiting is set for a publish, which waits for as long as other machines read the files that would make its room.
+	waiting func(reason string)
 }
 
 func (m importManner) isPublish() bool { return m.publishes.Repo != "" }
@@ -63,7 +67,7 @@ func (n *Node) importFiles(ctx context.Context, files []Addition, folder bool, h
 	if err != nil {
 		return in, err
 	}
-	room, release, err := plan.reserve(ctx, how.byUser)
+	room, release, err := plan.reserve(ctx, how)
 	if err != nil {
 		return in, err
 	}
@@ -189,11 +193,11 @@ func (p *importPlan) each(ctx context.Context, do func(ctx context.Context, inde
 
 // reserve sets room aside for the files. Those that are stored already need none, but only a hash can tell, so that is
 // tried only if they do not fit otherwise.
-func (p *importPlan) reserve(ctx context.Context, byUser bool) (_ *storage.Reservation, release func(), _ error) {
+func (p *importPlan) reserve(ctx context.Context, how importManner) (_ *storage.Reservation, release func(), _ error) {
 	collector := p.node.collector
 	need, deadline := storage.Need{Imports: p.first}, time.Now().Add(twinPatience)
 	for {
-		room, release, refusal := collector.ReserveImports(ctx, need, byUser)
+		room, release, refusal := collector.ReserveImports(ctx, need, how.byUser, how.waiting)
 		if !errcode.Is(refusal, errcode.NoSpace) {
 			return room, release, refusal
 		}
@@ -203,6 +207,7 @@ func (p *importPlan) reserve(ctx context.Context, byUser bool) (_ *storage.Reser
 		switch {
 		case err != nil:
 			return nil, nil, err
+		case unchanged && how.waiting != nil && errors.Is(refusal, gc.ErrReadByPeers): // That refusal came after a wait.
 		case unchanged && (!twinUnderWay || time.Now().After(deadline)):
 			return nil, nil, refusal
 		case unchanged:

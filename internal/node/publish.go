@@ -87,7 +87,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 		return n.names.PublishPart(ctx, target, part, shards, nil, waiting)
 	}
 	waiting(n.names.WithTrouble("the node is storing and hashing the files"))
-	in, err := n.importFiles(ctx, files, folder, importManner{publishes: target, part: part, show: func(percent int64) {
+	in, err := n.importFiles(ctx, files, folder, importManner{publishes: target, part: part, waiting: waiting, show: func(percent int64) {
 		waiting(n.names.WithTrouble(fmt.Sprintf("the node is %d%% through storing and hashing the files", percent)))
 	}})
 	defer in.Release()
@@ -100,7 +100,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, part source.Pa
 			n.listPublished(in, outcome)
 		}
 	}()
-	n.names.NoteHoles(in.listing.Files, shards.Holes)
+	n.names.NoteHoles(in.listing.Files, shards)
 	n.offerLarge(in.listing.Files)
 	check := func(ctx context.Context) error {
 		if err := in.checkOriginals(ctx); err != nil {

@@ -19,6 +19,36 @@ const (
 // Streamer is a Node that can read files without storing them.
 type Streamer interface {
 	OpenRelease(ctx context.Context, r files.Request) (*files.Release, error)
+	SpareStep(ctx context.Context, listing source.Listing, entries []source.Entry) *files.Step
+	ResolveRetired(ctx context.Context, target source.Target, waiting func(reason string)) (source.Listing, error)
+}
+
+// reopen returns the listing of a commit whose lookup has been refused, if the reason is only that --keep has retired it.
+func (x *exchange) reopen(ctx context.Context, target source.Target, refusal error) (source.Listing, error) {
+	node, streams := x.node.(Streamer)
+	if !streams || !errcode.From(refusal).Retired {
+		return source.Listing{}, refusal
+	}
+	return node.ResolveRetired(ctx, target, x.waiting)
+}
+
+func (x *exchange) maySpare(listing source.Listing) bool {
+	_, streams := x.node.(Streamer)
+	return streams && listing.Published != nil
+}
+
+// nextChoice returns the request that follows a listing. If [Pull.Spare] comes first, it also returns a step, even with an error.
+func (x *exchange) nextChoice(ctx context.Context, listing source.Listing) (r received, step *files.Step, err error) {
+	if r, err = x.next(ctx); err != nil || r.Spare == nil {
+		return r, nil, err
+	}
+	entries, err := chosen(r.Spare, listing)
+	if err != nil || r.file != nil || !x.maySpare(listing) {
+		return r, nil, errUnexpected
+	}
+	step = x.node.(Streamer).SpareStep(ctx, listing, entries)
+	r, err = x.next(ctx)
+	return r, step, err
 }
 
 // receiveMemory takes the message that follows the beginning of a stream, and returns its descriptor. It runs on the reader.
