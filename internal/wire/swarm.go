@@ -120,7 +120,7 @@ type Uplink struct {
 	Capped bool `cbor:"6,keyasint,omitzero"`
 	// Hoards says that the node has brought pieces into its rack faster than it can pass them on.
 	Hoards bool `cbor:"7,keyasint,omitzero"`
-	// Outruns says that the node gains pieces from its rack much faster than they leave for the other racks that wait for them.
+	// Outruns says that the node gains pieces from its rack, or could send them, much faster than they leave for the other racks that wait.
 	Outruns bool `cbor:"8,keyasint,omitzero"`
 	// Carries says that the node brings pieces into its rack alone, and that the other gateways should stand by.
 	Carries bool `cbor:"9,keyasint,omitzero"`

@@ -16,10 +16,11 @@ func thinRacks(seed uint64) Scenario {
 
 // The first of a rack to ask becomes its owner, and in the holder's rack its exporter.
 func TestAThinLinkStaysFullWhateverHappensToItsOwner(t *testing.T) {
-	const owner, exporter = 8, 68
+	const coordinator, owner, exporter = 0, 8, 68
 	strike := func(kind Kind, victim int) func(*Scenario) {
 		return func(s *Scenario) {
 			at := slices.MinFunc(s.Pulls, func(a, b Pull) int { return int(a.At - b.At) }).At
+			s.Ordered = true
 			s.Pulls[victim].At = at - time.Second/20
 			s.Faults = []Fault{{Kind: kind, Victims: []int{victim}, Rate: MiB / 2, Delay: at + 4*time.Second, For: time.Minute}}
 		}
@@ -28,14 +29,15 @@ func TestAThinLinkStaysFullWhateverHappensToItsOwner(t *testing.T) {
 		change func(*Scenario)
 		slack  time.Duration
 	}{
-		"healthy":                     {func(*Scenario) {}, 0},
-		"an owner is killed":          {strike(Kill, owner), time.Second},
-		"an owner is paused":          {strike(Pause, owner), 3 * time.Second},
-		"an owner's port falls":       {strike(Throttle, owner), 5 * time.Second},
-		"an owner's uplink falls":     {strike(SlowUpload, owner), 3 * time.Second},
-		"the exporter is killed":      {strike(Kill, exporter), 2 * time.Second},
-		"the exporter is paused":      {strike(Pause, exporter), 4 * time.Second},
-		"the exporter's uplink falls": {strike(SlowUpload, exporter), 4 * time.Second},
+		"healthy":                             {func(*Scenario) {}, 0},
+		"an owner is killed":                  {strike(Kill, owner), time.Second},
+		"an owner is paused":                  {strike(Pause, owner), 3 * time.Second},
+		"an owner's port falls":               {strike(Throttle, owner), 5 * time.Second},
+		"an owner's uplink falls":             {strike(SlowUpload, owner), 3 * time.Second},
+		"the exporter is killed":              {strike(Kill, exporter), 2 * time.Second},
+		"the exporter is paused":              {strike(Pause, exporter), 4 * time.Second},
+		"the exporter's uplink falls":         {strike(SlowUpload, exporter), 4 * time.Second},
+		"an owner that coordinates is paused": {strike(Pause, coordinator), 3 * time.Second},
 		"the whole rack holds it": {func(s *Scenario) {
 			s.Sites[0].Holders, s.Pulls = 4, s.Pulls[:exporter]
 		}, 0},
@@ -47,4 +49,12 @@ func TestAThinLinkStaysFullWhateverHappensToItsOwner(t *testing.T) {
 			wantTarget(t, Workload{name, s, Target{Ratio: 1.3, Slack: c.slack, RackCopies: 1.2}})
 		})
 	}
+}
+
+// Members that are not gateways may reach a new coordinator first, which then knows of no gateway in their racks.
+func TestATakeoverGivesNoRackASecondOwner(t *testing.T) {
+	s := broadcast(1, 170, 400*MiB, sharded(3, 16*MiB))
+	s.Sites[0].Racks = slices.Repeat([]Rack{{Nodes: 10, In: 4 * MiB, Out: 4 * MiB}}, 17)
+	s.Faults = []Fault{{Kind: Kill, Aim: Coordinator, Count: 1, Delay: s.Pulls[0].At + 3*time.Second, For: Forever}}
+	wantTarget(t, Workload{Scenario: s, Target: Target{Ratio: 1.3, Slack: 2 * time.Second, RackCopies: 1.1}})
 }

@@ -112,9 +112,10 @@ func oneInEachRack(holdings []*availability.Holding) (firsts []*availability.Hol
 // needed reports whether several of the rack's machines are far ahead of the other racks with a file. A rack that has merely been
 // the first to finish goes on as it was. So does one that is still downloading, unless its link is the limit.
 func (e *export) needed(r *availability.Rack) bool {
-	outruns := slices.ContainsFunc(r.Gateways, func(h *availability.Holding) bool { return h.Member.Uplink.Outruns })
+	outruns := func(h *availability.Holding) bool { return h.Member.Uplink.Outruns }
 	_, exported := e.abroad[r]
-	return outruns || (count(r.Holdings, sealed) > 1 && (exported || heldUp(r)))
+	return slices.ContainsFunc(r.Gateways, outruns) ||
+		(count(r.Holdings, sealed) > 1 && (exported || slices.ContainsFunc(r.Holdings, outruns) || heldUp(r)))
 }
 
 // heldUp reports whether most of a sample of those that wait for a file outside a rack lack over a quarter of it, while their

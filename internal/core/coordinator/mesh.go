@@ -119,7 +119,7 @@ func needsGateway(h *availability.Holding) bool {
 
 // appoint makes the member a gateway for a holding's release, and adds to an introduction what it needs for that.
 func (w *meeting) appoint(h *availability.Holding, intro *wire.Introduce) {
-	h.Appoint(h.Owner() || len(h.Rack().Gateways) == 0)
+	h.Appoint(h.Owner() || (len(h.Rack().Gateways) == 0 && h.Held().None())) // Otherwise its rack may have yet to report.
 	w.appointed = append(w.appointed, h.Want.Release)
 	if h.Owner() {
 		w.owned = append(w.owned, h.Want.Release)

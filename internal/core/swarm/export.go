@@ -72,6 +72,20 @@ type lead struct {
 // outruns reports whether the rack's link is the limit for a release that starts in the rack.
 func (k *rack) outruns() bool { return k.now.Before(k.lead.until) }
 
+// reviewClog watches a whole copy, which gains nothing that could show a lead. Its uploads to several racks wait for the network,
+// although they take a small part of what its port has lately sent.
+func (k *rack) reviewClog() {
+	waiting := 0
+	for _, n := range k.neighbours {
+		if v := n.view(n.asked); n.outside && n.delivery.Backlogged && v != nil && v.file.state == wire.Sealed && v.file.unexported().Any() {
+			waiting++
+		}
+	}
+	if waiting < minOutsiders || 2*lateFactor*k.up.latest > k.up.rate {
+		k.unclogged = k.now
+	}
+}
+
 // reviewLead is called at each tick.
 func (k *rack) reviewLead(files []*file) {
 	held, unexported, awaited := 0, 0, false
@@ -86,6 +100,9 @@ func (k *rack) reviewLead(files []*file) {
 	}
 	l := &k.lead
 	defer func() { k.urgent, l.told = k.urgent || k.outruns() != l.told, k.outruns() }()
+	if k.reviewClog(); k.now.Sub(k.unclogged) >= lateAfter {
+		l.until = k.now.Add(2 * stuckAfter)
+	}
 	gained, stayed := held-l.held, unexported-l.unexported
 	switch {
 	case !awaited, l.began.IsZero(), gained < 0:
@@ -181,7 +198,7 @@ func (k *rack) reviewRounds(files []*file) {
 // one, with those pieces. It returns nil if there is none.
 func (n *neighbour) exportsFor() (*file, *bitset.BitSet) {
 	for _, v := range n.views {
-		if !n.outside || !v.wants || !v.file.steersExports() || v.file.route() != nil {
+		if !n.outside || !v.wants || v.file.held == nil || !v.file.steersExports() || v.file.route() != nil {
 			continue
 		}
 		pieces := v.file.unexported()

@@ -48,7 +48,7 @@ func (s *Swarm) reviewOwnership() {
 		o.rate += (float64(s.down.received-o.intake.bytes)/took.Seconds() - o.rate) / float64(min(max(o.samples, 1), 4))
 		o.intake, o.best = sample{s.now, s.down.received}, max(o.best, o.rate)
 	}
-	if carries := k.owns(s.order) && k.canCarry(); carries != o.carries {
+	if carries := k.owns(s.order) && !k.hasRival() && k.canCarry(); carries != o.carries {
 		o.carries, o.changed, o.best = carries, s.now, o.rate
 		for _, f := range s.order {
 			if f.gateway() {
@@ -73,6 +73,14 @@ func (k *rack) owns(files []*file) (owns bool) {
 		}
 	}
 	return owns && !k.up.slow() && !k.hoarding()
+}
+
+// hasRival reports whether another owner is in charge, and is to stay so. A new coordinator may name one before it has heard of the first.
+func (k *rack) hasRival() bool {
+	return slices.ContainsFunc(k.neighbours, func(n *neighbour) bool {
+		inCharge := n.carries && slices.ContainsFunc(n.views, (*view).partner) && k.now.Sub(k.fromMate) < stuckAfter
+		return inCharge && (!k.ownership.carries || n.link.Peer().Compare(k.Self) < 0)
+	})
 }
 
 // canCarry compares the rates inside the rack with those at which pieces enter it.
@@ -107,7 +115,7 @@ func (k *rack) toMates() float64 {
 
 // standsBy reports whether the owner brings a file into the rack alone.
 func (k *rack) standsBy(f *file) bool {
-	return !f.release.owner && k.now.Sub(k.fromMate) < max(stuckAfter, k.patience()) && slices.ContainsFunc(f.views, func(v *view) bool {
+	return !k.ownership.carries && k.now.Sub(k.fromMate) < max(stuckAfter, k.patience()) && slices.ContainsFunc(f.views, func(v *view) bool {
 		return v.partner() && v.neighbour.carries && k.sound(v.neighbour) && !k.stuck(v.neighbour)
 	})
 }

@@ -39,9 +39,9 @@ type rack struct {
 	hoards   hoardWatch
 	fromMate time.Time
 	// These are for export.go and owner.go.
-	lead       lead
-	roundBegan time.Time
-	ownership  ownership
+	lead                  lead
+	roundBegan, unclogged time.Time
+	ownership             ownership
 	// These are for holder.go. HolderExported is when a holder in the rack last sent a piece to another.
 	outlet         outlet
 	holderExported time.Time
