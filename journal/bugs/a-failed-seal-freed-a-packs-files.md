@@ -18,3 +18,4 @@ And a pack that had been closed meanwhile was never sealed once the disk worked,
 
 **Still open.** A new coordinator does not know that an unproven pack came whole. The repeat also had four files that came twice because the overloaded test hub sent no byte for over five seconds, which is
 [the known issue](../../docs/known-issues/site.md#extra-bytes-from-the-origin) of late answers. The run with power cuts, which had fetched 25 files twice, broke no promise when it was repeated, so it is not traced.
+With the fix, both runs were repeated once and broke no promise. A seed does not fix their timing, so that proves little.
