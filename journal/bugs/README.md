@@ -128,6 +128,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A failed seal freed the files of a pack](a-failed-seal-freed-a-packs-files.md)
 - [A growing file with an old date was delivered cut](a-growing-file-with-an-old-date-was-cut.md)
 - [A mirror's HEAD counted as access](a-mirrors-head-counted-as-access.md)
+- [Sound gateways declared a hoard, and each brought in everything](sound-gateways-declare-a-hoard.md)
 
 ## Found after 0.2.0
 
