@@ -129,6 +129,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A growing file with an old date was delivered cut](a-growing-file-with-an-old-date-was-cut.md)
 - [A mirror's HEAD counted as access](a-mirrors-head-counted-as-access.md)
 - [Sound gateways declared a hoard, and each brought in everything](sound-gateways-declare-a-hoard.md)
+- [An exporter crashed on a file that it had yet to open](an-exporter-crashes-on-a-file-that-is-opening.md)
 
 ## Found after 0.2.0
 
