@@ -118,8 +118,8 @@ func (d *demand) sharesHolders(other *demand) bool {
 // asker has only one port. With k holders, a port would be idle once fewer than k releases were left. So each of the k longest gets
 // more until then, if its askers could not take the rest as fast as the holders could send it.
 func (d *demand) weigh(demands []*demand) {
-	// headroom keeps a release under the speed of its askers' ports, at which a mesh falls behind.
-	const headroom = 1.0
+	// What the longest gain, the others lose. So the longest's last stretch may overrun by this factor, and all are about equally late.
+	const overrun = 1.15
 	var lefts []float64
 	for _, other := range demands {
 		if other.urgent == d.urgent && other.sharesHolders(d) {
@@ -137,7 +137,7 @@ func (d *demand) weigh(demands []*demand) {
 		last += (left - level) / float64(k)
 	}
 	if k > 1 {
-		d.weight = min(max((float64(d.scarce+d.later)-headroom*last)/level, 1), wire.Places)
+		d.weight = min(max((float64(d.scarce+d.later)-overrun*last)/level, 1), wire.Places)
 	}
 }
 

@@ -161,7 +161,7 @@ func TestOnlyAReleaseThatWouldBeLeftAloneGetsMoreThanAnEqualShare(t *testing.T) 
 		s.wants(10+i, i+1, 0)
 	}
 	s.tick()
-	for i, want := range []float64{1, 1, 1, 1.5} {
+	for i, want := range []float64{1, 1, 1, 1.3} {
 		if got := float64(s.part(1, i+1).Weight) / float64(s.part(1, 1).Weight); math.Abs(got-want) > 0.1 {
 			t.Errorf("release %d has %.2f shares, want %.2f", i+1, got, want)
 		}
