@@ -59,9 +59,10 @@ type allotment struct {
 	until  time.Time
 	byFile map[wire.Fingerprint]*lot
 	// claims are the lots that neighbours can be sent unsent pieces of, as of the last call of rank. Last is the one that is furthest
-	// behind, of those that a neighbour is taking or waiting for.
+	// behind, of those that a neighbour is taking or waiting for, and taken counts those neighbours.
 	claims   map[*neighbour]*lot
 	last     *lot
+	taken    int
 	headroom headroom
 }
 
@@ -183,7 +184,7 @@ func (a *allotment) rank() {
 	if len(a.lots) == 0 {
 		return
 	}
-	a.claims, a.last = map[*neighbour]*lot{}, nil
+	a.claims, a.last, a.taken = map[*neighbour]*lot{}, nil, 0
 	for _, n := range a.neighbours {
 		f := n.unsentFile()
 		if f == nil || n.remote {
@@ -192,7 +193,10 @@ func (a *allotment) rank() {
 		l := f.allotted.lot
 		a.claims[n] = l
 		taking := n.inLine() || ((n.uploading || n.invited) && !a.up.stalled(n))
-		if l != nil && taking && (a.last == nil || l.before(a.last)) {
+		if l == nil || !taking {
+			continue
+		}
+		if a.taken++; a.last == nil || l.before(a.last) {
 			a.last = l
 		}
 	}
@@ -236,7 +240,10 @@ func (a *allotment) holdsUpload(n *neighbour) bool {
 		return false
 	}
 	free, ahead := a.headroom.slots, claims && l.Urgent == a.last.Urgent
-	if !claims { // Others can supply it, so the port must have been far from full.
+	if !claims { // Others can supply it, so the lots must have next to no takers, and the port have been far from full.
+		if a.taken >= witnesses {
+			return true
+		}
 		free -= a.slots.allSlots() / 2
 	} else if ahead {
 		lead, piece := l.clock-a.last.clock, max(l.piece, a.last.piece)
