@@ -23,8 +23,6 @@ const (
 	// A lot is ahead once it has had leadPieces more than its share. It can make up for at most owedPieces.
 	leadPieces = 2
 	owedPieces = 32
-	// lotSlots bounds a holder's slots. No other holder knows of the pieces that are on their way, so they should be few.
-	lotSlots = 8
 	// takeOverAfter is how long the holder waits, once it has sent its part, before it turns to what is left of the others'.
 	takeOverAfter = time.Second
 )
@@ -103,7 +101,6 @@ func (a *allotment) review(files []*file) {
 		a.headroom.measure(a.now, a.up.latest, a.slots.allSlots())
 	}
 	if a.byFile != nil {
-		a.slots.count = min(a.slots.count, lotSlots)
 		a.update(files)
 	}
 }
