@@ -132,7 +132,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	}
 	c.paused.kept = map[wire.Link]*wire.ReplicateBudget{}
 	c.statuses.byMember = map[wire.Addr]wire.MemberStatus{}
-	c.mesh = mesh{rand: cfg.Rand, send: c.send}
+	c.mesh = mesh{rand: cfg.Rand, send: c.send, began: now}
 	c.planner = plan.New(c.send, cfg.PlanEnded)
 	c.sharer = share.New(c.send, c.planner.Running)
 	c.planner.MayUse = c.sharer.MayPlan

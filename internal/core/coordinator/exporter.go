@@ -37,6 +37,8 @@ type export struct {
 	files    []*availability.Rack
 	exporter *availability.Member
 	told     []telling
+	// recruited is when importers were last sent to the exporter.
+	recruited time.Time
 	// replaced are the exporters that have fallen off. When none is left to try, all the machines export.
 	replaced []*availability.Member
 	// abroad has how many pieces of each file were outside the rack at the last review. Left is how many have left since sampled,
@@ -143,9 +145,12 @@ func (w *mesh) reviewExport(now time.Time, sample time.Duration, e *export) {
 		for i := range e.told {
 			e.told[i].at = time.Time{}
 		}
-		if best != nil {
-			w.sendImporters(e.files[0].Holdings[0].File(), best)
-		}
+		e.recruited = time.Time{}
+	}
+	// A new coordinator may know only a few of the askers at first.
+	if e.exporter != nil && e.left == 0 && e.best == 0 && now.Sub(e.recruited) >= spreadTime {
+		e.recruited = now
+		w.sendImporters(e.files[0].Holdings[0].File(), e.exporter)
 	}
 	w.tellExporter(now, e)
 }

@@ -22,6 +22,8 @@ const (
 	holderNeighbours = 40
 	// farBehind is how many more pieces than a gateway its mate must have, to show that it does not keep up.
 	farBehind = 64
+	// rejoinTime is how long most members take to report to a new coordinator.
+	rejoinTime = 3 * time.Second
 )
 
 // mesh introduces the members that want a file to those that hold or want it. A member of a rack meets its mates, and
@@ -29,6 +31,8 @@ const (
 type mesh struct {
 	rand *rand.Rand
 	send func(wire.Addr, wire.Message)
+	// began is when this coordinator took over.
+	began time.Time
 
 	// These are for rescue.go.
 	files   map[*availability.File]*spread // for each wanted file of which the site had pieces at the last sample
@@ -61,7 +65,7 @@ func (w *meeting) introduce(h *availability.Holding, report wire.Holding, joined
 		if slices.Contains(w.appointed, h.Want.Release) {
 			h.Appoint(slices.Contains(w.owned, h.Want.Release))
 			joined = true
-		} else if report.First && (h.Gateway() || needsGateway(h)) {
+		} else if report.First && (h.Gateway() || (needsGateway(h) && !w.mayHaveGateways(h))) {
 			w.appoint(h, &intro)
 		}
 	}
@@ -101,6 +105,11 @@ func (w *meeting) nameOutside(h *availability.Holding) []wire.Addr {
 		return w.outside(other) && (other.Owner() == h.Owner() || !other.Gateway())
 	}
 	return append(w.name(f, f.Exporters(), alike), w.name(f, f.Exporters(), w.outside)...)
+}
+
+// mayHaveGateways reports whether a holding is being supplied by gateways that have yet to report to this coordinator.
+func (w *meeting) mayHaveGateways(h *availability.Holding) bool {
+	return w.now.Sub(w.began) < rejoinTime && h.Held().Any()
 }
 
 // needsGateway reports whether a holding's rack has too few gateways that can be expected to keep it supplied.
