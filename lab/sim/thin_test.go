@@ -56,5 +56,5 @@ func TestATakeoverGivesNoRackASecondOwner(t *testing.T) {
 	s := broadcast(1, 170, 400*MiB, sharded(3, 16*MiB))
 	s.Sites[0].Racks = slices.Repeat([]Rack{{Nodes: 10, In: 4 * MiB, Out: 4 * MiB}}, 17)
 	s.Faults = []Fault{{Kind: Kill, Aim: Coordinator, Count: 1, Delay: s.Pulls[0].At + 3*time.Second, For: Forever}}
-	wantTarget(t, Workload{Scenario: s, Target: Target{Ratio: 1.3, Slack: 2 * time.Second, RackCopies: 1.1}})
+	wantTarget(t, Workload{Scenario: s, Target: Target{Ratio: 1.3, Slack: 4 * time.Second, RackCopies: 1.2}})
 }

@@ -36,9 +36,13 @@ func (s *Swarm) Export(m *wire.Export) {
 	}
 	f.entry.appointed, f.entry.exporter = s.now.Add(wire.ExportTerm), m.Exporter
 	for _, v := range slices.Clone(f.views) {
-		if s.leftToExporter(v) {
-			s.decline(v)
+		if !s.leftToExporter(v) {
+			continue
 		}
+		if n := v.neighbour; n.last.Key == f.key && n.link.Queued() > 0 { // Dozens of uploads would hold up each other and the exporter's.
+			s.Host.CancelUpload(n.link, n.last.ID)
+		}
+		s.decline(v)
 	}
 }
 

@@ -113,6 +113,14 @@ func (k *rack) toMates() float64 {
 	return rates[(len(rates)-1)/2]
 }
 
+// outpacesMates reports whether an owner in charge has many pieces that its mates still wait for. If its uplink has failed, all of those
+// must enter the rack again, so it brings no more.
+func (k *rack) outpacesMates(f *file) bool {
+	return k.ownership.carries && f.entry.hoard.pieces.Count() >= wellAhead && slices.ContainsFunc(f.views, func(v *view) bool {
+		return v.wants && !v.neighbour.outside && !v.neighbour.remote
+	})
+}
+
 // standsBy reports whether the owner brings a file into the rack alone.
 func (k *rack) standsBy(f *file) bool {
 	return !k.ownership.carries && k.now.Sub(k.fromMate) < max(stuckAfter, k.patience()) && slices.ContainsFunc(f.views, func(v *view) bool {

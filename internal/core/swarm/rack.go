@@ -116,7 +116,7 @@ func (s *Swarm) appoint(r *release) {
 func (k *rack) pickOutside(v *view) (choice pick.Choice, ok bool) {
 	f := v.file
 	share := k.share(f) // The node exports by it too.
-	if v.has.DifferenceCardinality(f.held) == 0 || k.leavesImportsToMates(f) || k.standsBy(f) {
+	if v.has.DifferenceCardinality(f.held) == 0 || k.leavesImportsToMates(f) || k.standsBy(f) || k.outpacesMates(f) {
 		return choice, false
 	}
 	if k.down.near(v.neighbour) {
