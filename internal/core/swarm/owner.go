@@ -63,7 +63,7 @@ func (s *Swarm) reviewOwnership() {
 }
 
 // owns reports whether the node is the owner for all that it brings into its rack. A file that is still coming from the origin starts
-// in many racks at once, and needs every way out of them.
+// in many racks at once, and needs every way out of them. One that has lately hoarded would only do so again.
 func (k *rack) owns(files []*file) (owns bool) {
 	for _, f := range files {
 		if f.gateway() && f.held != nil {
@@ -72,7 +72,7 @@ func (k *rack) owns(files []*file) (owns bool) {
 			}
 		}
 	}
-	return owns && !k.up.slow() && !k.hoarding()
+	return owns && !k.up.slow() && k.now.Sub(k.hoards.until) > forgetRateAfter
 }
 
 // hasRival reports whether another owner is in charge, and is to stay so. A new coordinator may name one before it has heard of the first.
