@@ -40,6 +40,17 @@ func TestOneSlowMachineEndsNoPlanWhereverItIs(t *testing.T) {
 	}
 }
 
+func TestHiccupsThatAreFarApartEndNoPlan(t *testing.T) {
+	s := broadcast(1, 12, 4*MiB, sharded(2, 32*MiB))
+	s.InRacks(3, 4, 4, 4)
+	for i, victim := range []int{1, 5, 2} {
+		s.Faults = append(s.Faults, Fault{
+			Kind: SlowUpload, Victims: []int{victim}, Rate: MiB / 2, Delay: s.Pulls[0].At + time.Duration(1+5*i)*time.Second, For: 2 * time.Second,
+		})
+	}
+	wantPlanToLast(t, s, 1.25)
+}
+
 func TestOneLateAskerEndsNoPlan(t *testing.T) {
 	for _, late := range []int{2, 8, 16} {
 		s := fourRacks(2)

@@ -59,11 +59,12 @@ type broadcast struct {
 	// holders are the best first. Source is the one that supplies the racks that have none.
 	holders []*holder
 	source  *holder
-	// peak is the best pace of any holder, and port the best rate at which a member has had a piece. Probed is set once that has been acted on.
+	// peak is the best pace of any holder, and port the best rate at which a member has had a piece. Pardons counts the
+	// times that all holders fell short. Only the first looks at the port.
 	peak, port float64
-	probed     bool
-	// slowLinks counts the links between racks that have lagged.
-	slowLinks int
+	pardons    int
+	// slowLink is when a lagging link between racks was last put down to a machine.
+	slowLink time.Time
 	// looked counts the calls of reviewStragglers.
 	looked int
 	// changed is set if the members or the holders have, since the trees were arranged.
@@ -104,6 +105,9 @@ type place struct {
 	inlinks [wire.Stripes]complaints
 	// blamed is the parent that went to the edge for its link to this member, or nil.
 	blamed *place
+	// convictions counts the times that it was found to lag, and convicted is the last.
+	convictions int
+	convicted   time.Time
 	// suspected is when the machine was last asked to show that it is running.
 	suspected time.Time
 }
@@ -289,7 +293,7 @@ func (b *broadcast) rearrange(now time.Time) {
 			continue
 		}
 		h.supply(now, members[0])
-		if i := slices.IndexFunc(members[1:], func(p *place) bool { return p.children != allStripes }); i >= 0 && !b.probed {
+		if i := slices.IndexFunc(members[1:], func(p *place) bool { return p.children != allStripes }); i >= 0 && b.pardons == 0 {
 			probes = append(probes, members[1+i])
 		}
 	}

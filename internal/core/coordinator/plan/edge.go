@@ -18,9 +18,11 @@ const (
 	mostLost         = 180 * time.Millisecond
 	mostLostUnseated = 330 * time.Millisecond
 	firstComplaint   = 400 * time.Millisecond
-	complaintLife    = time.Second
-	// maxSlowLinks is how many links between racks are put down to a machine. The next shows that a rack's own link is the limit.
-	maxSlowLinks = 1
+	// Complaints follow each other closely if they come within complaintLife, or within the time of complaintPieces.
+	complaintLife   = time.Second
+	complaintPieces = 8
+	// paroleTime is how far apart two lags must be to count as unrelated.
+	paroleTime = 4 * time.Second
 	// A member may lack one part in stragglerShare of the pieces that its top has, and stragglerPieces for the depth of the trees.
 	stragglerShare  = 4
 	stragglerPieces = 16
@@ -34,18 +36,18 @@ func (p *place) atEdge() bool { return p.rack.seated == p || slices.Contains(p.r
 
 // complaints are those of one link, or uplink, that have followed each other closely.
 type complaints struct {
-	first, last time.Time
-	from        *place
+	first, until time.Time
+	from         *place
 }
 
-func (c *complaints) current(now time.Time) bool { return now.Sub(c.last) < complaintLife }
+func (c *complaints) current(now time.Time) bool { return now.Before(c.until) }
 
 // add returns for how long the complaints have gone on.
-func (c *complaints) add(now time.Time, from *place) time.Duration {
+func (c *complaints) add(now time.Time, life time.Duration, from *place) time.Duration {
 	if !c.current(now) {
 		c.first = now
 	}
-	c.last, c.from = now, from
+	c.until, c.from = now.Add(life), from
 	return now.Sub(c.first)
 }
 
@@ -60,6 +62,7 @@ func (b *broadcast) judgeLag(now time.Time, p *place, complaint *wire.PlanFailin
 	if !(share < wire.LagShare) {
 		return
 	}
+	life := time.Duration(float64(complaintLife) * max(1, complaintPieces/b.piecesIn(source, complaintLife)))
 	allowed := mostLost
 	if !b.hasSeat(p.rack) {
 		allowed = mostLostUnseated
@@ -68,8 +71,8 @@ func (b *broadcast) judgeLag(now time.Time, p *place, complaint *wire.PlanFailin
 		return (1-share)*(lasted+firstComplaint).Seconds() > allowed.Seconds()
 	}
 	if complaint.Laggard == p.Addr {
-		if lost(p.uplink.add(now, p)) {
-			b.moveToEdge(p, "too many machines lagged")
+		if lost(p.uplink.add(now, life, p)) {
+			b.convict(now, p)
 		}
 		return
 	}
@@ -82,23 +85,39 @@ func (b *broadcast) judgeLag(now time.Time, p *place, complaint *wire.PlanFailin
 	stripe := slices.Index(child.parents[:], p)
 	link, other := &child.inlinks[stripe], &child.inlinks[1-stripe]
 	twice := (link.current(now) && link.from != p) || (other.current(now) && other.from != p)
-	lasted := link.add(now, p)
+	lasted := link.add(now, life, p)
 	switch {
 	case twice && lost(lasted): // Two parents agree.
 		b.acquit(child.blamed)
-		b.moveToEdge(child, "too many machines lagged")
+		b.convict(now, child)
 	case !lost(lasted - firstComplaint/2):
 	case child.Rack == p.Rack && len(children) > 1:
-		b.moveToEdge(child, "too many machines lagged")
-	case child.Rack != p.Rack && b.slowLinks >= maxSlowLinks:
+		b.convict(now, child)
+	case child.Rack != p.Rack && now.Sub(b.slowLink) < paroleTime: // A rack's own link is the limit.
 		b.end("links between racks lagged", p.Addr)
 	default:
 		if child.Rack != p.Rack {
-			b.slowLinks++
+			b.slowLink = now
 		}
 		child.blamed = p
-		b.moveToEdge(p, "too many machines lagged")
+		b.convict(now, p)
 	}
+}
+
+// convict moves a member that lags to the edge. A hiccup looks like lag, and a long release meets several. So a member that has long
+// had the seat for its first lag gives it up.
+func (b *broadcast) convict(now time.Time, p *place) {
+	if p.atEdge() {
+		return
+	}
+	for _, r := range b.racks {
+		sharesSeat := r == p.rack || (b.fedBySource(r) && b.fedBySource(p.rack))
+		if s := r.seated; s != nil && sharesSeat && s.convictions == 1 && now.Sub(s.convicted) > paroleTime {
+			b.acquit(s)
+		}
+	}
+	p.convictions, p.convicted = p.convictions+1, now
+	b.moveToEdge(p, "too many machines lagged")
 }
 
 // acquit takes a member back into the trees, if it is seated. It may be nil.
@@ -120,7 +139,7 @@ func (b *broadcast) reviewStragglers() {
 	}
 	_, own := b.pieces(p)
 	all, top := b.pieces(h.top)
-	unreported := h.meanPace() * complaintLife.Seconds() / float64(b.files[0].Layout.PieceLength)
+	unreported := b.piecesIn(h, time.Second)
 	if float64(top-own) > float64(all)/stragglerShare+unreported+stragglerPieces {
 		b.end("a machine was far behind the others", p.Addr)
 	}
@@ -138,9 +157,6 @@ func (b *broadcast) holderOf(p *place) *holder {
 // moveToEdge has a member supply nobody. If it is seated, its rack goes to the bottom of the trees, where the spare copy is.
 func (b *broadcast) moveToEdge(p *place, cause string) {
 	r := p.rack
-	if p.atEdge() {
-		return
-	}
 	r.places, b.changed = replaceWithLast(r.places, p), true
 	if !b.hasSeat(r) {
 		r.fed = append(r.fed, p)

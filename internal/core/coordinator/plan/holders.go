@@ -24,6 +24,8 @@ const (
 	leastSample  = 400 * time.Millisecond
 	sampleTime   = 2 * time.Second
 	samplePieces = 32
+	// maxNewTops is how often the top is suspected. Each new one takes again what it was behind by.
+	maxNewTops = 2
 	// A holder without a rival gives another a trial after trialPieces, if trialShare times as many are left.
 	trialPieces = 8
 	trialShare  = 4
@@ -77,6 +79,11 @@ func (h *holder) meanPace() float64 {
 		return h.pace
 	}
 	return float64(h.sample.all) / max(h.top.Reported.Sub(h.sample.opened), slackTime).Seconds()
+}
+
+// piecesIn returns how many pieces the holder sends in some time.
+func (b *broadcast) piecesIn(h *holder, d time.Duration) float64 {
+	return h.meanPace() * d.Seconds() / float64(b.files[0].Layout.PieceLength)
 }
 
 // listHolders brings the holders up to date, and puts the best first.
@@ -168,11 +175,12 @@ func (b *broadcast) pardon() {
 	}
 	for _, h := range b.holders {
 		h.slow = h.pace < (1-paceTolerance)*best
-		if h.top != nil {
+		if h.top != nil && b.pardons < maxNewTops {
 			b.replaceTop(h.top)
 		}
 	}
-	b.peak, b.port, b.probed = 0, 0, true
+	b.peak, b.port = 0, 0
+	b.pardons++
 }
 
 // replaceTop has a member change places with the last of its rack, or its rack with the last rack.
