@@ -78,6 +78,17 @@ func TestAPlanPassesOverABusyHolderAndReplacesALostOne(t *testing.T) {
 	}
 }
 
+// The whole release reaches the slow machine within a tick, so it has no intake left to compare its links with.
+func TestAMachineThatHasFinishedStillReportsItsSlowUplink(t *testing.T) {
+	for victim := range 7 {
+		s := broadcast(6, 8, 400*MiB, sharded(2, 12*MiB))
+		s.Faults = []Fault{{Kind: SlowUpload, Victims: []int{victim}, Rate: 2 * MiB, Delay: time.Second, For: time.Minute}}
+		if f := Measure(s, nil); f.Err != nil || f.Worst().Wait > 2*time.Second {
+			t.Errorf("machine %d held the others up for %v; error: %v", victim, f.Worst().Wait, f.Err)
+		}
+	}
+}
+
 // The new coordinator knows nothing of the trees, and the machines below a slow link do not know that they wait for it.
 func TestASlowUplinkEndsThePlanOfAnEarlierCoordinator(t *testing.T) {
 	for victim := 5; victim < 10; victim++ {

@@ -32,6 +32,22 @@ type lagTick struct {
 	toChild, all, received int64
 }
 
+// intake is how fast the node has received under a plan. Once it has finished, its children's links are held to that.
+type intake struct {
+	began, ended time.Time
+	from, to     int64
+	finished     bool
+}
+
+// review is called at each tick. It returns how much more the node would have received, if it had not finished.
+func (in *intake) review(now time.Time, received int64, finished bool) int64 {
+	if !finished || !in.finished {
+		in.ended, in.to, in.finished = now, received, finished
+		return 0
+	}
+	return int64(float64(in.to-in.from) * now.Sub(in.ended).Seconds() / max(in.ended.Sub(in.began), time.Millisecond).Seconds())
+}
+
 // flow is what moved between two ticks, in copies of what the node received meanwhile.
 type flow struct{ toChild, all float64 }
 
@@ -67,6 +83,12 @@ func (n *neighbour) deliveredToChild() int64 {
 // own uplink is at fault.
 func (s *Swarm) reviewChildren() {
 	now, allDue := lagTick{at: s.now, received: s.down.received}, 0.0
+	var finished *release
+	for _, release := range s.planned() {
+		if extra := release.route.intake.review(s.now, s.down.received, release.left == 0); extra > 0 {
+			now.received, finished = now.received+extra, release
+		}
+	}
 	for _, n := range s.neighbours {
 		now.all, allDue = now.all+n.deliveredToChild(), allDue+n.due()
 	}
@@ -81,12 +103,15 @@ func (s *Swarm) reviewChildren() {
 				now.toChild, waits = now.toChild+twin.deliveredToChild(), waits || twin.delivery.Backlogged
 			}
 		}
-		planned := slices.IndexFunc(n.views, func(v *view) bool { return v.wants && v.file.route() != nil })
+		planned := slices.IndexFunc(n.views, func(v *view) bool { return v.wants && (v.file.route() != nil || finished != nil) })
 		if !waits || planned < 0 {
 			w.ticks = nil
 			continue
 		}
-		f := n.views[planned].file
+		f, release := n.views[planned].file, finished
+		if f.route() != nil {
+			release = f.release
+		}
 		if !w.add(now, f.layout.PieceLength) || !w.lags(n.due()) {
 			continue
 		}
@@ -96,7 +121,7 @@ func (s *Swarm) reviewChildren() {
 		}
 		seconds := now.at.Sub(from.at).Seconds()
 		s.Tell(&wire.PlanFailing{
-			Release: f.release.number, Trouble: wire.Lagging, Laggard: laggard,
+			Release: release.number, Trouble: wire.Lagging, Laggard: laggard,
 			Rate: int64(float64(max(now.toChild-from.toChild, 0)) / seconds / n.due()), Intake: int64(float64(now.received-from.received) / seconds),
 		})
 		w.ticks = []lagTick{now}

@@ -48,8 +48,9 @@ type route struct {
 	// used, since TCP shares a port by connections, and they would take from the parent's other child.
 	wide bool
 	// fresh are the pieces that the parents have announced, oldest first, until they are requested.
-	fresh []announcement
-	watch routeWatch
+	fresh  []announcement
+	watch  routeWatch
+	intake intake
 }
 
 type announcement struct {
@@ -93,7 +94,7 @@ func (s *Swarm) Follow(m *wire.Plan) {
 		return
 	}
 	if release.route == nil {
-		release.route = &route{}
+		release.route = &route{intake: intake{began: s.now, from: s.down.received}}
 	}
 	r := release.route
 	r.edge, r.relays = m.Edge, allStripes&^stripeSet(m.Probes)

@@ -289,10 +289,10 @@ func (b *broadcast) rearrange(now time.Time) {
 	for _, h := range b.holders {
 		members := b.arrangeBelow(h)
 		if len(members) == 0 {
-			h.supply(now, nil)
+			h.supply(now, nil, nil)
 			continue
 		}
-		h.supply(now, members[0])
+		h.supply(now, members[0], b.files)
 		if i := slices.IndexFunc(members[1:], func(p *place) bool { return p.children != allStripes }); i >= 0 && b.pardons == 0 {
 			probes = append(probes, members[1+i])
 		}
@@ -348,6 +348,14 @@ func (b *broadcast) arrangeBelow(h *holder) (members []*place) {
 		assign(edge, 1, spare[1])
 	}
 	return members
+}
+
+// bytesOf returns how much the member has of a file.
+func (p *place) bytesOf(f *availability.File) int64 {
+	if h := p.Holding(f.Key); h != nil {
+		return f.Bytes(h.Held())
+	}
+	return 0
 }
 
 func (p *place) planned() bool { return p.told.parents[0].IsValid() }

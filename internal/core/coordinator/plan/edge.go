@@ -14,17 +14,17 @@ import (
 
 const (
 	// A machine goes to the edge once its lag has cost the machines below it mostLost. Its first complaint stands for firstComplaint.
-	// Where no seat is free a wrong verdict costs more.
-	mostLost         = 180 * time.Millisecond
-	mostLostUnseated = 330 * time.Millisecond
-	firstComplaint   = 400 * time.Millisecond
+	mostLost       = 230 * time.Millisecond
+	firstComplaint = 400 * time.Millisecond
 	// Complaints follow each other closely if they come within complaintLife, or within the time of complaintPieces.
 	complaintLife   = time.Second
 	complaintPieces = 8
 	// paroleTime is how far apart two lags must be to count as unrelated.
 	paroleTime = 4 * time.Second
-	// A member may lack one part in stragglerShare of the pieces that its top has, and stragglerPieces for the depth of the trees.
-	stragglerShare  = 4
+	// A member may lack one part in stragglerShare of the release, of what its top had some time ago. That is stragglerTime, or the
+	// time of stragglerPieces, which covers the depth of the trees.
+	stragglerShare  = 5
+	stragglerTime   = 1500 * time.Millisecond
 	stragglerPieces = 16
 	// The mesh takes about meshLoss times the square root of the number of pieces longer than the trees do, counted in pieces.
 	meshLoss = 1.7
@@ -63,12 +63,8 @@ func (b *broadcast) judgeLag(now time.Time, p *place, complaint *wire.PlanFailin
 		return
 	}
 	life := time.Duration(float64(complaintLife) * max(1, complaintPieces/b.piecesIn(source, complaintLife)))
-	allowed := mostLost
-	if !b.hasSeat(p.rack) {
-		allowed = mostLostUnseated
-	}
 	lost := func(lasted time.Duration) bool {
-		return (1-share)*(lasted+firstComplaint).Seconds() > allowed.Seconds()
+		return (1-share)*(lasted+firstComplaint).Seconds() > mostLost.Seconds()
 	}
 	if complaint.Laggard == p.Addr {
 		if lost(p.uplink.add(now, life, p)) {
@@ -127,20 +123,26 @@ func (b *broadcast) acquit(p *place) {
 	}
 }
 
-// reviewStragglers ends the plan if a member is far behind its top, although no parent has said so. A parent that has finished has
-// nothing to compare its links with. One member is looked at each time, since a laggard holds up many.
-func (b *broadcast) reviewStragglers() {
+// reviewStragglers ends the plan if a member is far behind its top, although no parent has said so. A parent that finished long ago
+// watches its links no more. One member is looked at each time, since a laggard holds up many.
+func (b *broadcast) reviewStragglers(now time.Time) {
+	for _, h := range b.holders {
+		if since := now.Sub(h.sample.marked); h.top != nil && since > stragglerTime && b.piecesIn(h, since) > stragglerPieces {
+			h.sample.due, h.sample.mark, h.sample.marked = h.sample.mark, h.sample.held, now
+		}
+	}
 	members := b.members()
 	b.looked++
 	p := members[b.looked%len(members)]
 	h := b.holderOf(p)
-	if h == nil || h.top == nil || p.atEdge() {
+	if h == nil || p.atEdge() {
 		return
 	}
-	_, own := b.pieces(p)
-	all, top := b.pieces(h.top)
-	unreported := b.piecesIn(h, time.Second)
-	if float64(top-own) > float64(all)/stragglerShare+unreported+stragglerPieces {
+	var size, lacked int64
+	for _, f := range b.files {
+		size, lacked = size+f.Key.Size, lacked+max(h.sample.due[f]-p.bytesOf(f), 0)
+	}
+	if lacked > max(size, h.sample.all)/stragglerShare {
 		b.end("a machine was far behind the others", p.Addr)
 	}
 }

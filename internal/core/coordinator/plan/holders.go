@@ -54,8 +54,9 @@ type sample struct {
 	// opened is when the member became the top, and all is what it has gained since.
 	opened time.Time
 	all    int64
-	// held is what the top had of each file at the last review.
-	held map[*availability.File]int64
+	// held is what the top had of each file at the last review, mark what it had at marked, and due what it had at the mark before.
+	held, mark, due map[*availability.File]int64
+	marked          time.Time
 }
 
 // holderPolicy is what the planner needs to know of the holders' other work.
@@ -66,10 +67,13 @@ type holderPolicy struct {
 
 func (h *holder) fit() bool { return !h.slow && h.silent.IsZero() }
 
-// supply makes a member the holder's top.
-func (h *holder) supply(now time.Time, top *place) {
-	if h.top != top {
-		h.top, h.sample = top, sample{opened: now}
+// supply makes a member, or nobody, the holder's top.
+func (h *holder) supply(now time.Time, top *place, files []*availability.File) {
+	if h.top == top {
+		return
+	}
+	if h.top, h.sample = top, (sample{opened: now}); top != nil {
+		h.sample.count(top, files)
 	}
 }
 
@@ -205,6 +209,9 @@ func (b *broadcast) reviewPaces() {
 	renew := false
 	for _, h := range inUse {
 		took, gained := h.sampled(), float64(h.sample.bytes)
+		if h.sample.left == 0 {
+			h.pace = h.meanPace()
+		}
 		if h.sample.left == 0 || took < leastSample {
 			continue
 		}
@@ -243,9 +250,7 @@ func (s *sample) count(top *place, files []*availability.File) {
 	held, gained := make(map[*availability.File]int64, len(files)), int64(0)
 	s.left = 0
 	for _, f := range files {
-		if h := top.Holding(f.Key); h != nil {
-			held[f] = f.Bytes(h.Held())
-		}
+		held[f] = top.bytesOf(f)
 		if s.left += f.Key.Size - held[f]; s.held != nil {
 			gained += max(held[f]-s.held[f], 0)
 		}

@@ -134,7 +134,7 @@ func (p *Planner) Review(now time.Time) {
 			b.chooseHolders(p.policyFor(b))
 		}
 		if b.phase == running && !b.changed {
-			b.reviewStragglers()
+			b.reviewStragglers(now)
 		}
 	}
 }
