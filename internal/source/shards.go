@@ -13,8 +13,10 @@ type Shards struct {
 	Named []string `json:"named,omitempty" cbor:"1,keyasint,omitempty"`
 	// Filter is the command's choice of files.
 	Filter Filter `json:"filter,omitzero" cbor:"2,keyasint,omitzero"`
-	// Holes has the paths of the command's weights that have holes. Only its own daemon is told.
+	// Holes has the paths of the command's weights that have holes or are cut, and Zeros those with zeros that may have been holes.
+	// Only its own daemon is told.
 	Holes []string `json:"holes,omitempty" cbor:"-"`
+	Zeros []string `json:"zeros,omitempty" cbor:"-"`
 
 	// Layout is set for tensors from memory, and must be the same for all such parts. Tensors has the names that no other part may have.
 	Layout  string   `json:"layout,omitempty" cbor:"3,keyasint,omitempty"`
@@ -23,6 +25,8 @@ type Shards struct {
 	Attempt int `json:"attempt,omitzero" cbor:"5,keyasint,omitzero"`
 	// Failed is set by FailedPart.
 	Failed string `json:"failed,omitempty" cbor:"6,keyasint,omitempty"`
+	// Next, if set, stands for no part. It says that the rank which has this one has a later tag of the name waiting behind it.
+	Next string `json:"next,omitempty" cbor:"7,keyasint,omitempty"`
 }
 
 // FailedPart stands for a rank that has failed, and only tells the others why. It names a shard that no release can have, so a daemon

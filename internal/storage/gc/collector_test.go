@@ -1,7 +1,9 @@
 package gc_test
 
 import (
+	"errors"
 	"math"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -9,9 +11,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
+	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
@@ -120,6 +124,21 @@ func TestAPullWaitsForNeighboursButNotForEver(t *testing.T) {
 		time.AfterFunc(20*time.Second, func() { m.use("a", gc.Use{}) })
 		check(m.pull("x"))
 		m.wantFiles()
+	})
+}
+
+func TestARequestSaysWhichStreamsHoldItsRoom(t *testing.T) {
+	streamers := func() []wire.Addr { return []wire.Addr{netip.MustParseAddrPort("10.0.0.7:7420")} }
+	onMachine(t, gc.Config{Quota: unit, Streamers: streamers}, func(t *testing.T, m *machine) {
+		const names = "the streams on 10.0.0.7:7420"
+		m.store("a")
+		m.use("a", gc.Use{Traded: true})
+		var reasons []string
+		_, err := m.ReserveSaying(t.Context(), storage.Need{Files: []source.Key{m.key("x")}}, func(why string) { reasons = append(reasons, why) })
+		wantProblem(t, err, errcode.NoSpace, names)
+		if m.wantFiles("a"); len(reasons) != 1 || !strings.Contains(reasons[0], names) || !errors.Is(err, gc.ErrReadByPeers) {
+			t.Errorf("the request has waited for %q, and ends with %v", reasons, err)
+		}
 	})
 }
 

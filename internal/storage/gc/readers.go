@@ -2,9 +2,12 @@ package gc
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -46,6 +49,23 @@ func (g *Collector) freeFromReaders(ctx context.Context, files []inventory.File,
 		}
 	}
 	return freed
+}
+
+// readByPeers is ErrReadByPeers, with the first few machines whose streams use stored files. A stream lasts as long as its program likes.
+func (g *Collector) readByPeers() error {
+	const most = 4
+	var names []string
+	if g.cfg.Streamers != nil {
+		for _, addr := range g.cfg.Streamers() {
+			names = append(names, addr.String())
+		}
+	}
+	if len(names) == 0 {
+		return ErrReadByPeers
+	} else if len(names) > most {
+		names = append(names[:most], fmt.Sprint(len(names)-most, " more"))
+	}
+	return fmt.Errorf("%w: let the streams on %s end, or free the room with `kettle rm`", ErrReadByPeers, english.WordSeries(names, "and"))
 }
 
 // publishedFiles returns the files of the listings that are published, and of those that were.
