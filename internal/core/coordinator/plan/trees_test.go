@@ -13,7 +13,7 @@ import (
 
 type machine struct{ rack, place int }
 
-var source = machine{0, -1}
+var root = machine{0, -1}
 
 func machines(sizes []int) [][]machine {
 	racks := make([][]machine, len(sizes))
@@ -31,7 +31,7 @@ func arranged(local bool, sizes []int) map[machine][wire.Stripes]machine {
 	if local {
 		own, racks = racks[0], racks[1:]
 	}
-	arrange(source, own, racks, nil, func(m machine, stripe int, parent machine) {
+	arrange(root, own, racks, nil, func(m machine, stripe int, parent machine) {
 		both := parents[m]
 		both[stripe] = parent
 		parents[m] = both
@@ -79,7 +79,7 @@ func TestTheSpareCopyIsInTheTailAndOverloadsNobody(t *testing.T) {
 		sizes[0] = rapid.IntRange(0, 12).Draw(t, "the holder's mates")
 		racks, tail := machines(sizes), len(sizes)-1
 		sent, out := map[machine]int{}, make([]int, len(sizes))
-		spare := arrange(source, racks[0], racks[1:tail], racks[tail], func(m machine, _ int, parent machine) {
+		spare := arrange(root, racks[0], racks[1:tail], racks[tail], func(m machine, _ int, parent machine) {
 			if sent[parent]++; parent.rack != m.rack {
 				out[parent.rack]++
 			}
