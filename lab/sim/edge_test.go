@@ -51,6 +51,15 @@ func TestHiccupsThatAreFarApartEndNoPlan(t *testing.T) {
 	wantPlanToLast(t, s, 1.25)
 }
 
+func TestAPlanEndsEarlyIfAskersTrickleIn(t *testing.T) {
+	s := broadcast(1, 24, 16*MiB, sharded(3, 40*MiB))
+	s.Stagger(s.Floor() / 2)
+	var trace strings.Builder
+	if f := Measure(s, &trace); f.Err != nil || f.Worst().Ratio() > 1.2 || strings.Contains(trace.String(), "asked late") {
+		t.Errorf("the worst wait is %.2f times its floor, or the plan ran until an asker was late; error: %v", f.Worst().Ratio(), f.Err)
+	}
+}
+
 func TestOneLateAskerEndsNoPlan(t *testing.T) {
 	for _, late := range []int{2, 8, 16} {
 		s := fourRacks(2)

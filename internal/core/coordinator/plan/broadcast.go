@@ -21,6 +21,11 @@ const (
 	// A newcomer is taken in until the others have one part in lateShare of the pieces, and latePieces.
 	lateShare  = 8
 	latePieces = 8
+	// From one part in earlyShare on, and after rushTime, the plan ends if askers come so slowly that the whole site would need over one
+	// part in trickleShare.
+	earlyShare   = 24
+	rushTime     = 500 * time.Millisecond
+	trickleShare = 4
 	// answerTime is how long a suspect has to show that it is running, beyond twice the longest that any has taken.
 	answerTime = 120 * time.Millisecond
 	// maxMates bounds how many of a stopped member's mates become suspects.
@@ -47,8 +52,8 @@ type broadcast struct {
 	send    func(wire.Addr, wire.Message)
 	report  func(Ending) // or nil
 	phase   phase
-	// began is when the plan began to run, and now the time of the last Flush.
-	began, now time.Time
+	// asked is the time of the first Flush, began is when the plan began to run, and now the time of the last Flush.
+	asked, began, now time.Time
 	// files are the plannable files that somebody waits for.
 	files []*availability.File
 	// racks are in the order in which they first asked, and none is empty.
@@ -132,6 +137,8 @@ func (b *broadcast) asks(h *availability.Holding) {
 	}
 	switch {
 	case b.phase == ended, b.closed, b.places[h.Member] != nil:
+	case h.Held().None() && b.trickles(h.File().SiteSize()):
+		b.end("machines are asking one by one", h.Member.Addr)
 	case h.Held().None() && b.underWay():
 		if p := b.admit(h.Member); b.hasSeat(p.rack) {
 			b.moveToEdge(p, "a machine asked late")
@@ -156,16 +163,26 @@ func (b *broadcast) pieces(of *place) (all, held int) {
 	return all, held
 }
 
+// progress counts the release's pieces, and those that the first member outside the holders' racks has.
+func (b *broadcast) progress() (all, held int) {
+	if len(b.racks) == 0 {
+		return 0, 0
+	}
+	return b.pieces(b.racks[max(slices.IndexFunc(b.racks, (*rack).dependent), 0)].members()[0])
+}
+
 // underWay reports whether it is too late for a machine that has nothing to supply others. It would fill its gaps through links
 // that have no room for that.
 func (b *broadcast) underWay() bool {
-	if len(b.racks) == 0 {
-		return false
-	}
-	// The first member outside the holders' racks shows how far the release has come.
-	pacer := b.racks[max(slices.IndexFunc(b.racks, (*rack).dependent), 0)].members()[0]
-	all, held := b.pieces(pacer)
+	all, held := b.progress()
 	return held > max(latePieces, all/lateShare)
+}
+
+// trickles reports whether askers will probably still be coming once the plan is under way. The sooner it ends, the less that costs.
+func (b *broadcast) trickles(site int) bool {
+	all, held := b.progress()
+	early := b.now.Sub(b.asked) > rushTime && held > all/earlyShare && !b.underWay()
+	return early && held*site*trickleShare > all*len(b.places)
 }
 
 func (r *rack) dependent() bool { return r.holder == nil }

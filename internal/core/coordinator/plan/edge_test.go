@@ -25,9 +25,9 @@ func TestAPlanEndsIfAMemberFallsFarBehindUnreported(t *testing.T) {
 			m := tracker.Member(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(node)}), 1))
 			tracker.SetPresent(m, true)
 			m.Reported = now
-			h := wire.Holding{Key: key, State: wire.Sealed}
+			h := wire.Holding{Key: key, State: wire.Sealed, Want: wire.Want{Release: release}}
 			if held < pieces {
-				h.State, h.Want, h.Held = wire.Partial, wire.Want{Release: release}, wire.Pack(bitset.New(pieces).FlipRange(0, uint(held)))
+				h.State, h.Held = wire.Partial, wire.Pack(bitset.New(pieces).FlipRange(0, uint(held)))
 			}
 			tracker.Update(m, h)
 			if held < pieces {

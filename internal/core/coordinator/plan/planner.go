@@ -156,7 +156,7 @@ func (p *Planner) load(holder *availability.Member) (count int) {
 // Flush sends the members whose parents have changed their new plans.
 func (p *Planner) Flush(now time.Time) {
 	for _, b := range p.broadcasts {
-		b.now = now
+		b.asked, b.now = cmp.Or(b.asked, now), now
 		b.judgeSuspects(now)
 		if b.phase == gathering && b.changed && b.worthPlanning() {
 			b.phase, b.began = running, now

@@ -52,7 +52,7 @@ func TestEveryMachineAndRackTakesOneCopyAndSendsAtMostOne(t *testing.T) {
 						in[rack]++
 						out[parent.rack]++
 					}
-					for depth := 1; parent != source; depth, parent = depth+1, parents[parent][stripe] {
+					for depth := 1; parent != root; depth, parent = depth+1, parents[parent][stripe] {
 						if depth > deepest {
 							t.Fatalf("machine %d of rack %d is over %d hops from the holder", place, rack, deepest)
 						}
