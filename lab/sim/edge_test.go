@@ -60,6 +60,17 @@ func TestAPlanEndsEarlyIfAskersTrickleIn(t *testing.T) {
 	}
 }
 
+func TestAPlanEndsIfItCrossesRacksThatNobodyHasNamed(t *testing.T) {
+	s := broadcast(1, 24, 4*MiB, sharded(1, 12*MiB), 8, 8, 8)
+	for i := range s.Sites[0].Racks {
+		s.Sites[0].Racks[i].Untold = true
+	}
+	var trace strings.Builder
+	if f := Measure(s, &trace); f.Err != nil || !strings.Contains(trace.String(), "ends a plan") {
+		t.Errorf("the plan ran to the end, in %.1f floors; error: %v", f.Worst().Ratio(), f.Err)
+	}
+}
+
 func TestOneLateAskerEndsNoPlan(t *testing.T) {
 	for _, late := range []int{2, 8, 16} {
 		s := fourRacks(2)

@@ -65,7 +65,7 @@ type broadcast struct {
 	holders []*holder
 	source  *holder
 	// peak is the best pace of any holder, and port the best rate at which a member has had a piece. Pardons counts the
-	// times that all holders fell short. Only the first looks at the port.
+	// times that all holders fell short.
 	peak, port float64
 	pardons    int
 	// slowLink is when a lagging link between racks was last put down to a machine.
@@ -310,7 +310,7 @@ func (b *broadcast) rearrange(now time.Time) {
 			continue
 		}
 		h.supply(now, members[0], b.files)
-		if i := slices.IndexFunc(members[1:], func(p *place) bool { return p.children != allStripes }); i >= 0 && b.pardons == 0 {
+		if i := slices.IndexFunc(members[1:], func(p *place) bool { return p.children != allStripes }); i >= 0 && b.pardons < maxNewTops {
 			probes = append(probes, members[1+i])
 		}
 	}

@@ -134,6 +134,11 @@ func (b *broadcast) chooseHolders(policy holderPolicy) {
 		b.end("no machine that is free to send them has all the files", wire.Addr{})
 		return
 	}
+	if best := b.holders[0]; best.slow && b.pardons > 0 && portShare*b.port > best.pace && !slices.ContainsFunc(b.racks, (*rack).dependent) {
+		// No link between racks needs the plan, and the trees may be crossing links that nobody has named.
+		b.end("ports were mostly idle, whichever machine was at the top", wire.Addr{})
+		return
+	}
 	if b.holders[0].slow {
 		b.pardon()
 		b.listHolders(policy)

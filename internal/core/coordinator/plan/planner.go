@@ -85,7 +85,7 @@ func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire
 	switch own := b.places[m]; {
 	case complaint.Trouble == wire.StripeStopped:
 		b.suspect(now, slices.Concat(own.ancestors(0), own.ancestors(1)))
-	case complaint.Trouble == wire.SlowSource && b.pardons == 0:
+	case complaint.Trouble == wire.SlowSource && b.pardons < maxNewTops:
 		b.port = max(b.port, float64(complaint.Rate))
 	case complaint.Trouble != wire.Lagging, own.atEdge():
 	case complaint.Laggard.IsValid():
