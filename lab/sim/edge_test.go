@@ -60,14 +60,13 @@ func TestAPlanEndsEarlyIfAskersTrickleIn(t *testing.T) {
 	}
 }
 
-func TestAPlanEndsIfItCrossesRacksThatNobodyHasNamed(t *testing.T) {
-	s := broadcast(1, 24, 4*MiB, sharded(1, 12*MiB), 8, 8, 8)
-	for i := range s.Sites[0].Racks {
-		s.Sites[0].Racks[i].Untold = true
-	}
+// Racks that nobody has named look the same, when the trees cross their links many times.
+func TestAPlanWithoutRacksEndsIfPortsStayIdle(t *testing.T) {
+	s := broadcast(1, 12, 16*MiB, sharded(1, 12*MiB))
+	s.Sites[0].Ports = map[int]int64{11: 3 * MiB}
 	var trace strings.Builder
-	if f := Measure(s, &trace); f.Err != nil || !strings.Contains(trace.String(), "ends a plan") {
-		t.Errorf("the plan ran to the end, in %.1f floors; error: %v", f.Worst().Ratio(), f.Err)
+	if f := Measure(s, &trace); f.Err != nil || !strings.Contains(trace.String(), "ends a plan: ports were mostly idle") {
+		t.Errorf("the plan ran to the end; error: %v", f.Err)
 	}
 }
 
