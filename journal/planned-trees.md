@@ -3,6 +3,8 @@
 Machines that ask together for a warm release now take it along two planned trees, with cut-through on slow links. The mesh stays the base, and takes over at trouble.
 The trees win clearly when machines are healthy, killed or frozen. **They lose to the pure mesh when an uplink is slow or askers come late**, because the hand-over has a price that I could not remove.
 
+[The edge of a plan](the-edge-of-a-plan.md) has since replaced what this entry says of slow machines, late askers and holders.
+
 Ratios are the worst wait over the floor. *Simulated* rows are those of `kettle-lab sim table broadcast --large`, one seed unless stated, and differences under 0.03 are noise.
 "Mesh" is commit b7f46c20 with the same rows. *Real* means daemons in network namespaces, with token buckets that queue 100 ms.
 
