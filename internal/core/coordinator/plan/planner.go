@@ -85,7 +85,7 @@ func (p *Planner) Failing(now time.Time, m *availability.Member, complaint *wire
 	switch own := b.places[m]; {
 	case complaint.Trouble == wire.StripeStopped:
 		b.suspect(now, slices.Concat(own.ancestors(0), own.ancestors(1)))
-	case complaint.Trouble == wire.SlowSource && !b.probed:
+	case complaint.Trouble == wire.SlowSource && b.pardons < maxNewTops:
 		b.port = max(b.port, float64(complaint.Rate))
 	case complaint.Trouble != wire.Lagging, own.atEdge():
 	case complaint.Laggard.IsValid():
@@ -134,7 +134,7 @@ func (p *Planner) Review(now time.Time) {
 			b.chooseHolders(p.policyFor(b))
 		}
 		if b.phase == running && !b.changed {
-			b.reviewStragglers()
+			b.reviewStragglers(now)
 		}
 	}
 }
@@ -156,7 +156,7 @@ func (p *Planner) load(holder *availability.Member) (count int) {
 // Flush sends the members whose parents have changed their new plans.
 func (p *Planner) Flush(now time.Time) {
 	for _, b := range p.broadcasts {
-		b.now = now
+		b.asked, b.now = cmp.Or(b.asked, now), now
 		b.judgeSuspects(now)
 		if b.phase == gathering && b.changed && b.worthPlanning() {
 			b.phase, b.began = running, now
