@@ -80,8 +80,12 @@ func decodeItem(frame byte, body []byte) (Message, error) {
 	return repeat, decodeInto(repeat, body)
 }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler. It skips the kinds of message that this release does not know.
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. It skips the kinds of message that this release does not know. If it skips
+// all, the items are empty but not nil, since the sender still waits for the bundle to be acknowledged.
 func (items *Items) UnmarshalBinary(data []byte) error {
+	if len(data) > 0 {
+		*items = Items{}
+	}
 	for len(data) > 0 {
 		channel, n := binary.Uvarint(data)
 		if n <= 0 || len(data) < n+HeaderLength || len(*items) == MaxItems {

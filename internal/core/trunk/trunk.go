@@ -98,7 +98,7 @@ func (t *Trunk) Take(bundle *wire.Bundle) {
 	t.mayRepeat = t.mayRepeat || bundle.Remembers
 	t.restore(bundle.Items)
 	t.sent = max(t.sent-bundle.Taken, 0)
-	if len(bundle.Items) > 0 {
+	if bundle.Items != nil {
 		t.taken++
 	}
 }
