@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ const (
 	// tinyPatience is longer than a node takes to notice that it is cut off from its peers. That takes longest on a
 	// coordinator that can receive but not send, since reports keep arriving for a while.
 	tinyPatience = 3 * time.Second
+	// crowdedPatience is how long a response that is crowded out may be silent. Hanging up wastes what the origin has queued for it.
+	// It outlasts four of TCP's timeouts in a row, and ends before a usual lease is late.
+	crowdedPatience = 3200 * time.Millisecond
 	// probePatience is how long a failed lease is held back to find out whether the link is down.
 	probePatience = 500 * time.Millisecond
 	// maxFruitless is how many times in a row a response may be resumed without bringing any bytes.
@@ -46,6 +50,7 @@ type body struct {
 	job     Job
 	ctx     context.Context // io.Reader has no room for it.
 
+	server            string // see serverOf
 	opened            time.Time
 	cuts              int64         // the fetcher's, when it was opened
 	latency           time.Duration // until the first byte
@@ -55,6 +60,7 @@ type body struct {
 	stranded          int64 // what it may have sent into a link that went down, if no byte has come since
 	fruitless, stalls int   // since the last byte
 	allStalls         int
+	crowded           bool // as crowdedOut said of the last response
 
 	response *response // nil between responses
 }
@@ -73,7 +79,28 @@ type response struct {
 }
 
 func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body {
-	return &body{fetcher: f, job: job, ctx: ctx, opened: time.Now(), cuts: f.cuts.Load(), offset: offset, left: length}
+	return &body{fetcher: f, job: job, ctx: ctx, server: serverOf(job.Location), opened: time.Now(), cuts: f.cuts.Load(), offset: offset, left: length}
+}
+
+// arrival is when some server last sent a byte.
+type arrival struct {
+	at     time.Time
+	server string
+}
+
+// serverOf returns what is equal only for files that come from one place.
+func serverOf(loc source.Location) string {
+	if u, err := url.Parse(loc.URL); err == nil && u.Host != "" {
+		return u.Host
+	}
+	return loc.Repo
+}
+
+// crowdedOut reports whether the server is still sending to this node, although this response has been silent since some time. Behind a short
+// queue, a connection that has lost a few packets in a row backs off for seconds while the others fill the link. That is no failure of the origin.
+func (b *body) crowdedOut(since time.Time) bool {
+	heard := b.fetcher.heard.Load()
+	return heard != nil && heard.server == b.server && heard.at.After(since) && time.Since(heard.at) < minPatience/2
 }
 
 func (b *body) Read(p []byte) (int, error) {
@@ -86,7 +113,7 @@ func (b *body) Read(p []byte) (int, error) {
 			b.offset, b.left, b.received = b.offset+int64(n), b.left-int64(n), b.received+int64(n)
 			b.fruitless, b.stalls = 0, 0
 			b.stranded = 0
-			b.fetcher.heard.Store(new(time.Now()))
+			b.fetcher.heard.Store(&arrival{time.Now(), b.server})
 			if b.fetcher.Pace != nil { // The watchdog is stopped, so this is not taken for a stall.
 				b.fetcher.Pace(b.ctx, n)
 			}
@@ -226,6 +253,9 @@ func (b *body) worthResuming() bool {
 	if key := b.job.Key; key.Tiny() && b.offset%key.Layout().PieceLength > 0 {
 		return b.fruitless <= 2*maxFruitless
 	}
+	if b.crowded && !b.job.Key.Tiny() && !b.job.Location.Unranged { // A new connection does not back off.
+		return b.fruitless <= 2*maxFruitless
+	}
 	// A second stall goes to the coordinator, which may have other sites to turn to.
 	return b.received > 0 && b.stalls <= 1 && b.fruitless <= maxFruitless
 }
@@ -246,7 +276,10 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		ctx, cancel := context.WithCancel(b.ctx)
 		r := &response{left: b.nextLength(), cancel: cancel, limit: b.limit()}
 		r.watchdog = watchdog{bark: cancel, excuse: func() time.Duration { return b.worthAwaiting(r.answered.Load()) }}
-		r.watchdog.bounded = func() bool { return r.confirming.Load() || r.asking.Load() && b.awaitsHeaders(r.limit) }
+		r.watchdog.bounded = func(since time.Time) bool {
+			backsOff := time.Since(since) < crowdedPatience && b.crowdedOut(since)
+			return backsOff || r.confirming.Load() || r.asking.Load() && b.awaitsHeaders(r.limit)
+		}
 		ctx = httpclient.WithRequests(ctx, func() { r.asking.Store(true) })
 		ctx = httpclient.WithProgress(ctx, func() { r.watchdog.start(r.limit) }) // It is called only during a Read or a confirm.
 		b.response = r
@@ -272,12 +305,14 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		return n, nil
 	}
 	b.hangUp()
+	silent := stalled || (b.ctx.Err() != nil && (b.stalls > 0 || time.Since(began) > minPatience))
+	b.crowded = silent && b.crowdedOut(began)
 	if stalled {
 		// If the network was working a moment ago, it may have gone down with bytes in flight. The origin has sent
 		// those, so they count against the file's slack. A network that was down already carried none, and one that is
 		// up would have delivered them.
 		heard := b.fetcher.heard.Load()
-		if heard != nil && began.Sub(*heard) < minPatience && !b.hubAnswers(probePatience) {
+		if heard != nil && !b.crowded && began.Sub(heard.at) < minPatience && !b.hubAnswers(probePatience) {
 			b.stranded = min(b.left, wire.MaxData)
 		}
 		b.allStalls++
@@ -285,7 +320,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 			b.fetcher.patience.set(2 * r.limit)
 		}
 	}
-	if stalled || (b.ctx.Err() != nil && (b.stalls > 0 || time.Since(began) > minPatience)) {
+	if silent && (!b.crowded || b.ctx.Err() == nil) {
 		return 0, errSilent
 	}
 	return 0, err

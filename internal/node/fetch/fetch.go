@@ -66,8 +66,8 @@ type Fetcher struct {
 	patience patience
 	cutOff   atomic.Bool
 	cuts     atomic.Int64 // that have ended
-	// heard is when the origin last sent this node a byte.
-	heard atomic.Pointer[time.Time]
+	// heard is the last byte from any origin.
+	heard atomic.Pointer[arrival]
 	// piecewise has the files whose servers have put off a question during a response.
 	piecewise *ttlcache.Cache[source.Key, struct{}]
 	// grudging has those whose servers have put off a check that could wait. They get no more of those.
@@ -93,7 +93,7 @@ func (f *Fetcher) SetCutOff(cutOff bool) {
 }
 
 // errSilent says that the origin stalled. It is reported even if the lease was
-// revoked first, since that is why the lease was late.
+// revoked first, since that is why the lease was late, unless its other responses went on.
 var errSilent = errcode.New(errcode.Unavailable, "the origin has stopped sending")
 
 // Run carries out a job until it is done, it fails or ctx ends.

@@ -16,11 +16,12 @@ type watchdog struct {
 	// excuse says for how long an expired wait may go on, once. It may take a
 	// moment to find out, and a wait that ends meanwhile is held up until it has.
 	excuse func() time.Duration
-	// bounded says whether something else will end the wait in time. It then goes on.
-	bounded func() bool
+	// bounded says whether something else will end a wait that began at some time. It then goes on.
+	bounded func(since time.Time) bool
 
 	mu                      sync.Mutex
 	timer                   *time.Timer
+	began                   time.Time
 	due                     time.Time // zero while nothing is watched
 	warned, excused, barked bool
 }
@@ -29,7 +30,7 @@ type watchdog struct {
 func (w *watchdog) start(limit time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.warned, w.excused = false, false
+	w.warned, w.excused, w.began = false, false, time.Now()
 	w.set(limit - lastChance)
 }
 
@@ -58,8 +59,8 @@ func (w *watchdog) expire() {
 	case !w.warned:
 		w.warned = true
 		w.set(lastChance)
-	case w.bounded():
-		w.set(minPatience)
+	case w.bounded(w.began):
+		w.set(lastChance)
 	case !w.extend():
 		w.barked = true
 		w.bark()
