@@ -1,12 +1,12 @@
 package lease
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
@@ -24,6 +24,10 @@ const (
 	// A link may have as many leases as it ends in briefQueue, or else 1/queueShare of what the site lacks.
 	briefQueue = 1500 * time.Millisecond
 	queueShare = 100
+	// More are tried only if the time that is left would see the link through its leases trialRounds times.
+	trialRounds = 6
+	// firstPoll is how long another site may take to say whether it has a file.
+	firstPoll = 300 * time.Millisecond
 	// openingQueue is how long its first leases would take, if it were as fast as the rate between sites allows.
 	openingQueue = 400 * time.Millisecond
 )
@@ -97,17 +101,41 @@ func (p *plan) timeFor(route *uplink.Route, bytes int64) float64 {
 // width returns how many leases of a piece or more a link should have at once, if its slots allow that many. It gets no more
 // while they would end after those of the other links.
 //
-// The bound is counted in the smallest pieces, and so holds back only a thin link, and only in a short download or at the end of
-// a long one. A link that needs many connections, because each is slow, has shown that to its route by then.
+// The bound is counted in the smallest pieces, and so holds back only a link that seems thin, and only in a short download or at
+// the end of a long one. It is lifted once the link has shown that it needs more connections.
 func (p *plan) width(route *uplink.Route, least float64) float64 {
-	switch {
-	case p.timeFor(route, 0) > p.timeLeft():
-		return 1
-	case route.Widened():
-		return math.Inf(1)
-	default:
-		return max(least, max(route.Flow.Rate()*briefQueue.Seconds(), float64(p.lacking/queueShare))/manifest.MinPieceLength)
+	if p.leases.running(func(l *lease) bool { return l.widens && p.route(l) == route }) == 0 {
+		route.Width.Judge()
 	}
+	rate, left := route.Flow.Rate(), p.timeLeft()
+	if p.timeFor(route, 0) > left {
+		return 1
+	}
+	width := max(least, max(rate*briefQueue.Seconds(), float64(p.lacking/queueShare))/manifest.MinPieceLength)
+	if full := float64(p.backlogs()[route].leases+1) >= width; full && route.Rate() > 0 {
+		// The rate may be from a time when the link had more leases.
+		if leases := max(width, rate/route.Rate()); rate*left > trialRounds*leases*manifest.MinPieceLength {
+			route.Width.Try(leases, rate)
+		}
+	}
+	return max(width, route.Width.Least())
+}
+
+// narrowsOrigin reports whether the origin link is held to its width. It is from the start if another site can supply the file, or
+// may be about to say so. Where the origin links are the only source, a narrow start costs too much if each connection is slow. There
+// the link has to have been filled first.
+func (p *plan) narrowsOrigin(route *uplink.Route) bool {
+	pooled := len(p.lent) > 0
+	for _, n := range p.needs {
+		pooled = pooled || n.pool != nil && len(n.pool.partners) > 1
+		if p.mayImport(n) && slices.ContainsFunc(p.cfg.Sites, func(site *federation.Site) bool {
+			theirs := site.Availability(n.Key)
+			return theirs.Sealed() && !p.alone(n) || theirs == nil && site.Reachable() && p.now.Sub(n.watch.began) < firstPoll
+		}) {
+			return true
+		}
+	}
+	return pooled && route.Filled()
 }
 
 // leastImports returns the width that the link from another site has, however slow it seems. Its first leases spend most of
@@ -159,4 +187,10 @@ func (p *plan) outrun(n *need, link *importLink) *bitset.BitSet {
 	late.InPlaceDifference(p.leased(n.File, func(l *lease) bool { return l.brings() && !slower(l) }))
 	late.InPlaceDifference(n.tally.Once)
 	return late
+}
+
+// originOutruns reports whether an origin link that has nothing else to do should race an import.
+func (p *plan) originOutruns(n *need, l *lease) bool {
+	own := p.timeFor(p.origin.routeOf(n.release), l.Bytes())
+	return p.route(l).Overdue(l.linkBytes(), p.now.Sub(l.granted)) || own > 0 && p.dueIn(l) > own+briefQueue.Seconds()
 }

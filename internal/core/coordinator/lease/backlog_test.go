@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -16,8 +17,9 @@ import (
 type fed struct {
 	*site
 	key source.Key
-	// rates are in pieces a second, by site.
-	rates map[string]float64
+	// rates are in pieces a second, by site. That of "" is the origin's. perLease, if set, is the most that one lease gets.
+	rates    map[string]float64
+	perLease float64
 	// brought is how many pieces of each lease have come, and began when it was first seen.
 	brought map[wire.LeaseID]float64
 	began   map[wire.LeaseID]time.Time
@@ -71,7 +73,8 @@ func (f *fed) step() {
 	f.now = f.now.Add(tick)
 	for _, m := range f.members {
 		m.leases = slices.DeleteFunc(m.leases, func(l *wire.Lease) bool {
-			if f.brought[l.ID] += f.rates[l.Site] * tick.Seconds() / float64(sharing[l.Site]); f.brought[l.ID] < float64(l.Count) {
+			rate := f.rates[l.Site] / float64(sharing[l.Site])
+			if f.brought[l.ID] += min(rate, cmp.Or(f.perLease, rate)) * tick.Seconds(); f.brought[l.ID] < float64(l.Count) {
 				return false
 			}
 			f.hold(m, l.Key, l.First, l.First+l.Count)
@@ -159,5 +162,21 @@ func TestABusyCoordinatorKeepsALinkAtItsRate(t *testing.T) {
 	}
 	if got := f.members[0].held[f.key].Count(); got < perSecond*(seconds-2) || got > perSecond*seconds {
 		t.Errorf("%d pieces crossed in %d s, at %d a second", got, seconds, perSecond)
+	}
+}
+
+func TestALinkWhoseConnectionsAreSlowGetsMoreOfThem(t *testing.T) {
+	const pieces = 200
+	for name, link := range map[string]string{"another site": "b", "the origin": ""} {
+		f := newFed(wiretest.Key(1, pieces), 20, map[string]float64{"b": 0.5})
+		f.rates[link], f.perLease = 100, 0.4
+		if link == "" {
+			f.SetRates(0, 1<<20)
+			f.want(f.key, f.members...)
+		}
+		// Eight leases at a time would take a minute, and the fewest that a thin link gets two or four.
+		if took := f.until(pieces); took > 30*time.Second {
+			t.Errorf("from %s, the file took %s, with at most %d leases at once", name, took, f.most[link])
+		}
 	}
 }

@@ -130,7 +130,7 @@ func (p *plan) importLoad(site string) (load float64) {
 		if link.paths.failing(l.path()) { // It only finds out whether the path is back.
 			share = minImportShare
 		}
-		if l.cold {
+		if l.cold && link.Flow.Rate() > 0 {
 			share /= 2
 		}
 		load += share / importsPerSlot

@@ -33,6 +33,8 @@ type lease struct {
 	redated bool
 	// races is set for an import of a piece that another lease is bringing too.
 	races bool
+	// widens is set if it is part of a trial of its link's width.
+	widens bool
 	// cold is set for an import over a path that has brought nothing lately.
 	cold bool
 	// trial is set for an import that looks for a base; see pairs.go.

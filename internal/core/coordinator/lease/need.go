@@ -60,7 +60,7 @@ type need struct {
 	unreplicatedPieces *bitset.BitSet
 	// returnable are the pieces that the site once lent, and takes back from other sites instead of the origin.
 	returnable *bitset.BitSet
-	// overdue are the pieces whose imports are taking longer than usual, if the sites pool their links. A connection
+	// overdue are the pieces whose imports are taking longer than usual or than the origin would, if the sites pool their links. A connection
 	// that has lost packets can stall for a second or more, so an origin link with nothing else to do races them.
 	// It does the same for those that are straggling.
 	overdue *bitset.BitSet
@@ -115,7 +115,7 @@ func (p *plan) assess(f *availability.File) *need {
 	n.overdue = f.None()
 	if p.cfg.WANRate > 0 && n.budget.AffordsOptional(0) { // Each race that the origin loses is waste.
 		n.overdue = p.leased(f, func(l *lease) bool {
-			return l.brings() && l.imports() && p.route(l).Overdue(l.linkBytes(), p.now.Sub(l.granted))
+			return l.brings() && l.imports() && p.originOutruns(n, l)
 		})
 		n.overdue.InPlaceDifference(n.tally.Once.Union(n.budget.Paid))
 		n.overdue.InPlaceDifference(p.leased(f, (*lease).fetches))

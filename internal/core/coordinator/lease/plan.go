@@ -99,6 +99,7 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	p.watchSharing()
 	p.assessLoans()
 	p.review()
+	p.backlogOf = nil // The review may have dropped leases.
 	p.tendCaches()
 	if s.Blocked == "" {
 		// A link that has been failing gets only what the other sources leave, or it could keep the last pieces from them for ever.
@@ -171,7 +172,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 		l.heldBefore = n.Bytes(h.Held())
 	}
 	l.route = p.route(l)
-	l.epoch = l.route.Epoch()
+	l.epoch, l.widens = l.route.Epoch(), !l.Audit && l.route.Width.Grant()
 	pieces := n.Run(w.First, w.Count)
 	p.lacking -= n.Bytes(n.lacking.Intersection(pieces))
 	n.lacking.InPlaceDifference(pieces)

@@ -287,6 +287,7 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	ret.Saved = max(0, min(ret.Saved, ret.Bytes-1))
 	if (ret.Bytes > 0 || l.askedBack()) && !l.lapsed && !l.redated {
 		t.route(l).Flow.Observe(ret.Bytes-ret.Saved, l.linkTime)
+		t.route(l).Width.Observe(l.widens, ret.Bytes-ret.Saved, l.linkTime)
 	}
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
 		// A piece that was asked back half way shows a thin link. A small file that was late shows only that something paused.

@@ -45,8 +45,9 @@ type Route struct {
 	Flow Flow
 	// Ceiling, if set, is a rate that the link is not allowed to pass. No more slots are tried once it is near that.
 	Ceiling int64
-	// Narrowed is set while the link is given fewer leases than it has slots.
+	// Narrowed is set while the link is given fewer leases than it has slots. Width says how many it needs even so.
 	Narrowed bool
+	Width    Width
 
 	slots   int           // MinSlots ≤ slots ≤ MaxSlots
 	rate    float64       // bytes a second that one lease gets once it flows; zero until known
@@ -58,7 +59,6 @@ type Route struct {
 	before    trial // zero unless more slots are on trial
 	rest      time.Duration
 	restUntil time.Time
-	widened   bool
 
 	// spacedUntil is how far ahead the leases granted so far have booked the link; see Spaced.
 	spacedUntil time.Time
@@ -111,8 +111,8 @@ func (r *Route) SlotsFor(pieces int) int {
 // provenSlots leaves out those that are on trial.
 func (r *Route) provenSlots() int { return cmp.Or(r.before.slots, r.slots) }
 
-// Widened reports whether more than MinSlots have been shown to raise the link's rate.
-func (r *Route) Widened() bool { return r.widened }
+// Filled reports whether more slots have failed to raise the link's rate.
+func (r *Route) Filled() bool { return !r.opening() }
 
 // Epoch returns the epoch of a lease that is granted now.
 func (r *Route) Epoch() Epoch { return r.epoch.id }
@@ -236,7 +236,7 @@ func (r *Route) endEpoch(now time.Time) {
 		margin = max(r.before.slots/4, r.Spare)
 		gain = 1.5
 	}
-	r.widened = r.widened || r.before.slots != 0 && total >= gain*r.before.total
+	r.Width.gained = r.Width.gained || r.before.slots != 0 && total >= gain*r.before.total
 	switch {
 	case r.before.slots != 0 && total < gain*r.before.total:
 		// The link filled part of the way through the step, so that part is kept.
@@ -272,7 +272,7 @@ func (r *Route) Relearn(rate float64) {
 
 // Idle says that no file is wanted any more. The next download starts with MinSlots again.
 func (r *Route) Idle() {
-	r.slots, r.widened = MinSlots, false
+	r.slots, r.Width = MinSlots, Width{}
 	r.before = trial{}
 	r.rest, r.restUntil = 0, time.Time{}
 }
@@ -282,8 +282,8 @@ func (r *Route) Idle() {
 // Leases that start together share the link, and so end together. The site then has all their pieces to spread at
 // once, which delays the coordinator, so the link idles and the next leases start together again. They are therefore
 // granted at no more than twice the link's rate. That would slow the search for the rate, so during that it applies only
-// to a thin link.
-func (r *Route) Spaced(now time.Time) bool { return !now.Before(r.spacedUntil) }
+// to a thin link. A narrowed link has too few leases to need it.
+func (r *Route) Spaced(now time.Time) bool { return r.Narrowed || !now.Before(r.spacedUntil) }
 
 // thin reports whether even the smallest piece takes longer than a lease should. All leases are then of one length, and
 // nothing but spacing keeps them apart.
@@ -295,7 +295,7 @@ func (r *Route) thin() bool {
 func (r *Route) Granted(now time.Time, bytes int64) {
 	// credit lets one round make up for the time since the last.
 	const credit = 150 * time.Millisecond
-	if earliest := now.Add(-credit); r.spacedUntil.Before(earliest) {
+	if earliest := now.Add(-credit); r.spacedUntil.Before(earliest) || r.Narrowed {
 		r.spacedUntil = earliest
 	}
 	pace := 2.0
