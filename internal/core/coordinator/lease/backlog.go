@@ -1,12 +1,12 @@
 package lease
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
@@ -26,6 +26,8 @@ const (
 	queueShare = 100
 	// More are tried only if the time that is left would see the link through its leases trialRounds times.
 	trialRounds = 6
+	// firstPoll is how long another site may take to say whether it has a file.
+	firstPoll = 300 * time.Millisecond
 	// openingQueue is how long its first leases would take, if it were as fast as the rate between sites allows.
 	openingQueue = 400 * time.Millisecond
 )
@@ -119,18 +121,21 @@ func (p *plan) width(route *uplink.Route, least float64) float64 {
 	return max(width, route.Width.Least())
 }
 
-// originWidth is width for the origin link. Starting narrow would cost too much where each of the origin's connections is slow, so
-// that link keeps all its slots until they have been shown to fill it.
-func (p *plan) originWidth(route *uplink.Route) float64 {
-	pooled := func(n *need) bool { return n.pool != nil && len(n.pool.partners) > 1 }
-	switch {
-	case len(p.lent) == 0 && !slices.ContainsFunc(p.needs, pooled) && p.leases.running((*lease).imports) == 0:
-		return math.Inf(1)
-	case route.Filled():
-		return p.width(route, minTransfers)
-	default:
-		return p.width(route, math.Inf(1))
+// narrowsOrigin reports whether the origin link is held to its width. It is from the start if another site can supply the file, or
+// may be about to say so. Where the origin links are the only source, a narrow start costs too much if each connection is slow. There
+// the link has to have been filled first.
+func (p *plan) narrowsOrigin(route *uplink.Route) bool {
+	pooled := len(p.lent) > 0
+	for _, n := range p.needs {
+		pooled = pooled || n.pool != nil && len(n.pool.partners) > 1
+		if p.mayImport(n) && slices.ContainsFunc(p.cfg.Sites, func(site *federation.Site) bool {
+			theirs := site.Availability(n.Key)
+			return theirs.Sealed() && !p.alone(n) || theirs == nil && site.Reachable() && p.now.Sub(n.watch.began) < firstPoll
+		}) {
+			return true
+		}
 	}
+	return pooled && route.Filled()
 }
 
 // leastImports returns the width that the link from another site has, however slow it seems. Its first leases spend most of

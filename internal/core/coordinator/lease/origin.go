@@ -37,8 +37,10 @@ func (p *plan) grantOrigin() {
 // fillRoute fills the free slots of the origin link, or of a release that is set apart from it.
 func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
 	slots := float64(route.SlotsFor(p.unleasedPieces()))
-	width := p.originWidth(route)
-	slots, route.Narrowed = min(slots, width), width < float64(route.Slots())
+	if route.Narrowed = false; p.narrowsOrigin(route) {
+		width := p.width(route, minTransfers)
+		slots, route.Narrowed = min(slots, width), width < float64(route.Slots())
+	}
 	if int(slots) < route.Slots() {
 		route.Underfilled()
 	}
