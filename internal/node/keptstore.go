@@ -35,11 +35,12 @@ func (n keptStore) Has(files []source.Entry) bool {
 }
 
 // Reserve implements keep.Store.
-func (n keptStore) Reserve(ctx context.Context, keys []source.Key, yielding []inventory.Release) (release func(), _ error) {
+func (n keptStore) Reserve(ctx context.Context, keys []source.Key, yielding []inventory.Release, waiting func(reason string),
+) (release func(), _ error) {
 	if err := n.collector.Await(ctx); err != nil {
 		return nil, err
 	}
-	room, err := n.collector.Reserve(ctx, storage.Need{Files: keys}, yielding...)
+	room, err := n.collector.ReserveSaying(ctx, storage.Need{Files: keys}, waiting, yielding...)
 	if err != nil {
 		return nil, err
 	}

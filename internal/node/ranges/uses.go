@@ -67,7 +67,7 @@ type holder struct {
 
 func (s *Service) reportUses() {
 	var told map[holder][]source.Key
-	for renewals := time.Tick(useRenewal); loop.Sleep(s.ctx, usePause) == nil; {
+	for renewals := time.Tick(useRenewal); s.ctx.Err() == nil; _ = loop.Sleep(s.ctx, usePause) {
 		renew := false
 		select {
 		case <-s.users.changed:
@@ -151,6 +151,19 @@ func (r *Readers) Use(key source.Key) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.counts[key] > 0
+}
+
+// Machines returns those whose streams are using some file, in order.
+func (r *Readers) Machines() (addrs []wire.Addr) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for addr, last := range r.reports {
+		if len(last.keys) > 0 {
+			addrs = append(addrs, addr)
+		}
+	}
+	slices.SortFunc(addrs, wire.Addr.Compare)
+	return addrs
 }
 
 // hear replaces a machine's report.
