@@ -25,7 +25,7 @@ const (
 	briefQueue = 1500 * time.Millisecond
 	queueShare = 100
 	// More are tried only if the time that is left would see the link through its leases trialRounds times.
-	trialRounds = 6
+	trialRounds = 12
 	// firstPoll is how long another site may take to say whether it has a file.
 	firstPoll = 300 * time.Millisecond
 	// openingQueue is how long its first leases would take, if it were as fast as the rate between sites allows.
