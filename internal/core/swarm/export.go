@@ -31,15 +31,14 @@ func (s *Swarm) Export(m *wire.Export) {
 		s.announce(f)
 		return
 	}
+	if !s.now.Before(f.entry.appointed) {
+		f.entry.rounds = 0
+	}
 	f.entry.appointed, f.entry.exporter = s.now.Add(wire.ExportTerm), m.Exporter
 	for _, v := range slices.Clone(f.views) {
-		if !s.leftToExporter(v) {
-			continue
+		if s.leftToExporter(v) {
+			s.decline(v)
 		}
-		if n := v.neighbour; n.last.Key == f.key && n.link.Queued() > 0 { // The exporter would not know of the piece, and send it again.
-			s.Host.CancelUpload(n.link, n.last.ID)
-		}
-		s.decline(v)
 	}
 }
 
@@ -73,6 +72,20 @@ type lead struct {
 // outruns reports whether the rack's link is the limit for a release that starts in the rack.
 func (k *rack) outruns() bool { return k.now.Before(k.lead.until) }
 
+// reviewClog watches a whole copy, which gains nothing that could show a lead. Its uploads to several racks wait for the network,
+// although they take a small part of what its port has lately sent.
+func (k *rack) reviewClog() {
+	waiting := 0
+	for _, n := range k.neighbours {
+		if v := n.view(n.asked); n.outside && n.delivery.Backlogged && v != nil && v.file.state == wire.Sealed && v.file.unexported().Any() {
+			waiting++
+		}
+	}
+	if waiting < minOutsiders || 2*lateFactor*k.up.latest > k.up.rate {
+		k.unclogged = k.now
+	}
+}
+
 // reviewLead is called at each tick.
 func (k *rack) reviewLead(files []*file) {
 	held, unexported, awaited := 0, 0, false
@@ -87,6 +100,9 @@ func (k *rack) reviewLead(files []*file) {
 	}
 	l := &k.lead
 	defer func() { k.urgent, l.told = k.urgent || k.outruns() != l.told, k.outruns() }()
+	if k.reviewClog(); k.now.Sub(k.unclogged) >= lateAfter {
+		l.until = k.now.Add(2 * stuckAfter)
+	}
 	gained, stayed := held-l.held, unexported-l.unexported
 	switch {
 	case !awaited, l.began.IsZero(), gained < 0:
@@ -144,22 +160,49 @@ func (k *rack) hearExported(n *neighbour, f *file, m *wire.Exported) {
 func (f *file) unexported() *bitset.BitSet {
 	pieces := f.held.Clone()
 	pieces.InPlaceDifference(&f.entry.abroad)
+	var once bitset.BitSet
 	for _, v := range f.views {
-		if v.has != nil && v.neighbour.outside && !v.neighbour.slow {
+		switch {
+		case v.has == nil || !v.neighbour.outside || v.neighbour.slow:
+		case f.entry.rounds < 2:
 			pieces.InPlaceDifference(v.has)
+		default:
+			pieces.InPlaceDifference(once.Intersection(v.has))
+			once.InPlaceUnion(v.has)
 		}
 	}
 	return pieces
+}
+
+// reviewRounds is called at each tick. A piece that has been sent may never have arrived, or its receiver may have stopped. Few
+// would ask for just that piece. So once an exporter has sent all, it begins again with the pieces that no neighbour is known to
+// have, and then with those that only one has.
+func (k *rack) reviewRounds(files []*file) {
+	exports := func(f *file) bool {
+		return f.entry.exporter && f.state == wire.Sealed && k.now.Before(f.entry.appointed) &&
+			slices.ContainsFunc(f.views, func(v *view) bool { return v.wants && v.neighbour.outside })
+	}
+	if k.now.Sub(k.roundBegan) < sampleTime || slices.ContainsFunc(files, func(f *file) bool { return exports(f) && f.unexported().Any() }) {
+		return
+	}
+	for _, f := range files {
+		if exports(f) {
+			f.entry.abroad.ClearAll()
+			f.entry.rounds++
+			k.roundBegan = k.now
+		}
+	}
 }
 
 // exportsFor returns the first file that a neighbour in another rack wants, and of which pieces have yet to leave this
 // one, with those pieces. It returns nil if there is none.
 func (n *neighbour) exportsFor() (*file, *bitset.BitSet) {
 	for _, v := range n.views {
-		if !n.outside || !v.wants || !v.file.steersExports() || v.file.route() != nil {
+		if !n.outside || !v.wants || v.file.held == nil || !v.file.steersExports() || v.file.route() != nil {
 			continue
 		}
-		if pieces := v.file.unexported(); pieces.Any() {
+		pieces := v.file.unexported()
+		if pieces.InPlaceDifference(v.has); pieces.Any() {
 			return v.file, pieces
 		}
 	}
