@@ -13,6 +13,6 @@ I had seen that case, and taken it for too rare to matter.
 
 **Test.** `TestALinkWhoseConnectionsAreSlowGetsMoreOfThem`. The tester's runs take 10 s, 6.5 s and 14 s again, like the release before.
 
-**Cost.** If such a hub is also far wider than the link from a site that has the file, the start takes two rounds more: 16.3 s against 10.1, and 9.4 s against 6.0 at 300 kB/s.
+**Cost.** If such a hub is also far wider than the link from a site that has the file, the start takes two rounds more: 17.1 s against 10.1, and 9.0 s against 6.0 at 300 kB/s.
 
 **Attempts.** The first trial fell back to the old width while it waited for its leases, and so measured no gain. The spacing of leases on a thin link also held it to 1.25 times the old rate.
