@@ -108,6 +108,8 @@ func TestAnOfflineJobGetsNoOlderCommitFromAFolderThatItsCodeNames(t *testing.T) 
 	m.Must(os.Remove(weights))
 	partialJobs(1, streamed) // The user's own file would take their place.
 	m.Must(os.WriteFile(weights, []byte("123456789"), 0o644))
+	notes := filepath.Join(local, ".cache", "huggingface", "download") // The hub's client leaves these, and other writers do not remove them.
+	m.Must(errors.Join(os.MkdirAll(notes, 0o755), os.WriteFile(filepath.Join(notes, "model.safetensors.metadata"), []byte(m.later+"\netag\n9e9\n"), 0o644)))
 	partialJobs(1, streamed, filtered)
 }
 

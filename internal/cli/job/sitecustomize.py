@@ -79,7 +79,7 @@ def check_local_dir(call: "Mapping[str, Any]", snapshot: str) -> None:
         return {os.path.relpath(path, folder) for path in found}
 
     local_dir = os.path.expanduser(str(call["local_dir"]))
-    commit, listed = os.path.basename(snapshot), listed_files(snapshot)
+    listed = listed_files(snapshot)
     if call.get("filename"):
         paths = [os.path.join(call.get("subfolder") or "", call["filename"])]
     else:
@@ -100,9 +100,7 @@ def check_local_dir(call: "Mapping[str, Any]", snapshot: str) -> None:
         if os.path.isfile(held):
             right = os.path.isfile(local) and filecmp.cmp(held, local, shallow=False)
         else:
-            right = noted_commit(local_dir, path) == commit or (
-                path in listed and has_digest(local, listed[path])
-            )
+            right = path in listed and has_digest(local, listed[path])
         if not right:
             raise OSError(
                 local + " is not the file that this job holds, and the hub's client "
@@ -137,16 +135,6 @@ def has_digest(path: str, listed: "Mapping[str, Any]") -> bool:
         for block in iter(lambda: file.read(1 << 20), b""):
             digest.update(block)
     return bool(digest.hexdigest() == want)
-
-
-def noted_commit(local_dir: str, path: str) -> str:
-    """Return the commit from which the client has downloaded a file, or nothing."""
-    notes = os.path.join(local_dir, ".cache", "huggingface", "download")
-    try:
-        with open(os.path.join(notes, path + ".metadata")) as file:
-            return file.readline().strip()
-    except OSError:
-        return ""
 
 
 def as_spelt(folder: str) -> str:
