@@ -56,7 +56,8 @@ func newStreamCommand() *cobra.Command {
 	cmd.Flags().StringVar(&commit, "commit", "", "what the target's revision is to mean")
 	_ = cmd.MarkFlagRequired("memory-fd") // It fails only for an unknown flag.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return runStream(cmd, opts, args[0], &pull.Stream{Memory: os.NewFile(uintptr(memory), "shared memory"), Commit: commit})
+		stream := &pull.Stream{Memory: os.NewFile(uintptr(memory), "shared memory"), Commit: commit, Spared: job.Streams()}
+		return runStream(cmd, opts, args[0], stream)
 	}
 	return cmd
 }

@@ -18,6 +18,7 @@ That replaces the list of files that had been read. The command now notices a re
 
 **The same mistake elsewhere.** Python closed its stream when a pass was cut short, and closed an old stream before it had opened the next. It now starts a replacement at once in the first case, and closes the old one last in the second.
 `kettle run --stream` held nothing of the weights while its engine started. It now keeps a stream open that reads nothing.
+At first any job could then open its retired commit, although only such a job has it spared. `TestAJobKeepsTheTagAndTheFilesThatItWasGiven` waited for ever for the code 8 that other jobs get, and they get it again.
 
 **What is left.** A step that is retired in the few milliseconds between its lookup and the report fails loudly. A release that reads nothing for ten minutes stops counting, so that a forgotten one holds no room for good.
 

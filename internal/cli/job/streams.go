@@ -43,3 +43,6 @@ func StreamVariables(holds []pull.Held, arguments []string, filter source.Filter
 	}
 	return variables
 }
+
+// Streams reports whether this process is in a job under `kettle run --stream`.
+func Streams() bool { return os.Getenv(streamVariable) != "" }

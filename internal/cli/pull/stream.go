@@ -24,6 +24,8 @@ type Stream struct {
 	Memory *os.File
 	// Commit, if set, is what the target's revision is to mean.
 	Commit string
+	// Spared is set in a job that keeps its steps open, so that --keep has spared the commit that the job holds.
+	Spared bool
 	// Requests come from the program.
 	Requests <-chan local.StreamRequest
 	// Opened is called once. Answer gives the program a reply.
@@ -145,7 +147,7 @@ func (s *Stream) resolve(ctx context.Context, p *Pull, node local.Client) (_ *lo
 	if s.opened != nil {
 		s.plan(p)
 	}
-	node.Reopens = cmp.Or(p.plan.Commit, p.request.Commit) != "" // by an earlier stream, or by the job
+	node.Reopens = s.opened != nil || s.Commit != "" || s.Spared && p.request.Commit != ""
 	remote, err := p.resolve(ctx, node)
 	if err != nil && p.isDropped(err) {
 		return nil, nil, errcode.New(errcode.Changed, "%s meant commit %s, which has since been unpublished or dropped; "+
