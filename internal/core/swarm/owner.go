@@ -30,6 +30,8 @@ type ownership struct {
 	// the highest since the verdict changed.
 	intake     sample
 	rate, best float64
+	// samples counts those of the present download.
+	samples int
 	// asked is when the coordinator was last asked for more neighbours ahead of a report.
 	asked time.Time
 }
@@ -38,10 +40,15 @@ type ownership struct {
 func (s *Swarm) reviewOwnership() {
 	k, o := s.rack, &s.rack.ownership
 	if took := s.now.Sub(o.intake.began); took >= sampleTime/2 {
-		o.rate += (float64(s.down.received-o.intake.bytes)/took.Seconds() - o.rate) / 4
+		if s.down.received > o.intake.bytes {
+			o.samples++
+		} else if !slices.ContainsFunc(s.order, (*file).wants) {
+			o.samples = 0
+		}
+		o.rate += (float64(s.down.received-o.intake.bytes)/took.Seconds() - o.rate) / float64(min(max(o.samples, 1), 4))
 		o.intake, o.best = sample{s.now, s.down.received}, max(o.best, o.rate)
 	}
-	if carries := k.owns(s.order) && k.canCarry(); carries != o.carries {
+	if carries := k.owns(s.order) && !k.hasRival() && k.canCarry(); carries != o.carries {
 		o.carries, o.changed, o.best = carries, s.now, o.rate
 		for _, f := range s.order {
 			if f.gateway() {
@@ -68,6 +75,14 @@ func (k *rack) owns(files []*file) (owns bool) {
 	return owns && !k.up.slow() && !k.hoarding()
 }
 
+// hasRival reports whether another owner is in charge, and is to stay so. A new coordinator may name one before it has heard of the first.
+func (k *rack) hasRival() bool {
+	return slices.ContainsFunc(k.neighbours, func(n *neighbour) bool {
+		inCharge := n.carries && slices.ContainsFunc(n.views, (*view).partner) && k.now.Sub(k.fromMate) < stuckAfter
+		return inCharge && (!k.ownership.carries || n.link.Peer().Compare(k.Self) < 0)
+	})
+}
+
 // canCarry compares the rates inside the rack with those at which pieces enter it.
 func (k *rack) canCarry() bool {
 	o, outside := &k.ownership, k.down.usual.outside
@@ -76,6 +91,12 @@ func (k *rack) canCarry() bool {
 	}
 	fromMates := k.now.Sub(k.fromMate) < k.now.Sub(o.changed) && k.now.Sub(o.changed) > sampleTime
 	return fromMates && outside > 0 && min(k.toMates(), k.down.usual.mates) > max(portToSpare*o.rate, lateFactor*outside)
+}
+
+// roomy is as in wire.Uplink. The first samples of a download say nothing, since it has yet to pick up speed.
+func (k *rack) roomy() bool {
+	const settled = 3
+	return k.ownership.samples >= settled && k.down.usual.mates > 2*portToSpare*k.ownership.rate
 }
 
 // toMates returns the median of the rates that mates have stated in their requests, or zero.
@@ -94,7 +115,7 @@ func (k *rack) toMates() float64 {
 
 // standsBy reports whether the owner brings a file into the rack alone.
 func (k *rack) standsBy(f *file) bool {
-	return !f.release.owner && k.now.Sub(k.fromMate) < max(stuckAfter, k.patience()) && slices.ContainsFunc(f.views, func(v *view) bool {
+	return !k.ownership.carries && k.now.Sub(k.fromMate) < max(stuckAfter, k.patience()) && slices.ContainsFunc(f.views, func(v *view) bool {
 		return v.partner() && v.neighbour.carries && k.sound(v.neighbour) && !k.stuck(v.neighbour)
 	})
 }
