@@ -74,28 +74,31 @@ func TestOnlyTheFileItselfProvesAccess(t *testing.T) {
 
 func TestAHEADThatAMirrorPassesForAnyoneProvesNoAccess(t *testing.T) {
 	for _, said := range []string{"", `,"gated":"manual"`} {
-		for _, checksHEAD := range []bool{false, true} {
+		for _, checksHEAD := range []string{"never", "for a login", "by 429", "fully"} {
 			var reads atomic.Int32
 			c := newClient(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
 				admitted, resolves := r.Header.Get("Authorization") == "Bearer "+token, strings.Contains(r.URL.Path, "/resolve/")
+				head, anonymous := r.Method == http.MethodHead, r.Header.Get("Authorization") == ""
 				switch {
-				case !admitted && (resolves || said == "") && (checksHEAD || r.Method != http.MethodHead):
+				case head && anonymous && checksHEAD == "by 429" && said != "":
+					w.WriteHeader(http.StatusTooManyRequests)
+				case !admitted && (resolves || said == "") && (!head || checksHEAD == "fully" || checksHEAD == "for a login" && anonymous):
 					w.WriteHeader(http.StatusForbidden)
 				case strings.Contains(r.URL.Path, "/revision/"):
 					fmt.Fprintf(w, `{"sha":%q%s}`, commit, said)
 				case !resolves:
 					fmt.Fprint(w, page(plainFile("1.bin", int64(len(content)))))
 				default:
-					if serveContent(w, r); r.Method == http.MethodGet {
+					if serveContent(w, r); !head && r.Header.Get("If-None-Match") == "" {
 						reads.Add(1)
 					}
 				}
 			}))
-			if l, err := c.Lookup(t.Context(), repo, token, nil); err != nil || !l.Private || l.Unproven() || checksHEAD && reads.Load() > 0 {
+			if l, err := c.Lookup(t.Context(), repo, token, nil); err != nil || !l.Private || l.Unproven() || reads.Load() > 0 {
 				t.Errorf("%q, checking HEADs: %v: a reader gets %+v, %v, with %d reads", said, checksHEAD, l, err, reads.Load())
 			}
 			for _, stranger := range []string{"", "hf_stranger"} {
-				if _, err := c.Lookup(t.Context(), repo, stranger, nil); !errcode.Is(err, errcode.Denied) {
+				if _, err := c.Lookup(t.Context(), repo, stranger, nil); !errcode.Is(err, errcode.Denied) && (stranger != "" || !errcode.Is(err, errcode.Throttled)) {
 					t.Errorf("%q, checking HEADs: %v: the token %q gets %v", said, checksHEAD, stranger, err)
 				}
 			}

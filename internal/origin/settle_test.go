@@ -142,6 +142,26 @@ func TestAFileThatGrowsIsNeverDelivered(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsFilledAtItsFullSizeUnderAnOldDateIsNeverDelivered(t *testing.T) {
+	t.Parallel()
+	var checks atOnce
+	defer checks.Wait()
+	for _, way := range ways {
+		checks.run(t, way, func(t *testing.T) {
+			state := growing()
+			got, err := fetchBy(t, way, serveGateway(t, "m.bin", func() gatewayFile {
+				soFar, written := state()
+				data := make([]byte, 10_000)
+				copy(data, bytes.Repeat([]byte{1}, len(soFar)))
+				return gatewayFile{data, etagsOf["an MD5"](data), written.Add(-time.Hour)}
+			}), "m.bin")
+			if err == nil {
+				t.Errorf("got %d bytes", len(got))
+			}
+		})
+	}
+}
+
 func TestAnObjectThatGrowsBetweenListsIsAwaitedWhateverItsDate(t *testing.T) {
 	t.Parallel()
 	var requests atomic.Int64

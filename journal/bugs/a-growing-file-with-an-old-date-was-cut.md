@@ -8,13 +8,15 @@ Found by: an independent test.
 
 **Cause.** An old date alone settled a file, which spared most lookups a second look.
 
-**Fix.** No date settles a file. One with an old date must keep its size for a second. Its ETag and date may differ meanwhile, since mirrors of a finished file do. A whole download also asks again at its end, whatever its date or checksum.
+**Fix.** No date settles a file. One with an old date must keep its size for a second, and get no later date. Its ETag may differ and its date may go back, since mirrors of a finished file answer in turn. A whole download also asks again at its end, whatever its date or checksum.
 An earlier listing, or a store's list that is a second old, counts as the first look. So a repeated pull waits for nothing, and only the first second's worth of a prefix's objects is asked about twice.
 
 | Option | Why not |
 |---|---|
 | A limit of a day in place of five minutes | It covers a wrong time zone, and not a clock that has started in 1970. |
 | Spend the second during the download, in the check after the last range | It is free for large files, but a lease that stands still for a second looks stalled, and a small file has no slack. |
+
+**A gap in the first fix**, which an independent test found: it compared only sizes, so a file that is given its size first and filled afterwards came with zeros (`TestAFileThatIsFilledAtItsFullSizeUnderAnOldDateIsNeverDelivered`).
 
 **Cost.** A second for the first pull of each URL with no digest, and of each object or prefix in a store other than Amazon's. A URL with no ETag takes at least a second at every pull. Hubs, registries, `s3://` at Amazon and `#sha256=` are as before.
 

@@ -178,7 +178,7 @@ func (c *Client) proveFile(ctx context.Context, listing source.Listing, e source
 		return err
 	}
 	to, err := c.resolveBy(ctx, r, loc.Key, http.MethodHead)
-	if err == nil && to.described && !c.passesAnyHEAD(ctx, r, listing, e, to) || err != nil && !mayLackHEAD(err) && !errors.Is(err, errUndescribed) {
+	if err == nil && to.described && c.headCounts(ctx, r, listing, e, to) || err != nil && !mayLackHEAD(err) && !errors.Is(err, errUndescribed) {
 		return err
 	}
 	r = r.ForRange(0, 1)
@@ -192,15 +192,30 @@ func (c *Client) proveFile(ctx context.Context, listing source.Listing, e source
 	return r.Prove(resp, loc.Entry, resp.Request.URL != r.URL)
 }
 
-// passesAnyHEAD reports whether a HEAD that has described a file of a private listing may have done so for anyone, as behind a gateway
-// that checks only GETs. A link to another host is access in itself, and a card is often open to all.
-func (c *Client) passesAnyHEAD(ctx context.Context, r httpclient.Request, listing source.Listing, e source.Entry, to *link) bool {
+// headCounts reports whether a HEAD that has described a file shows that a GET would work, which behind a gateway it need not.
+// It tries to find out with no byte of the file. A link to another host is access in itself, and a card is often open to all.
+func (c *Client) headCounts(ctx context.Context, r httpclient.Request, listing source.Listing, e source.Entry, to *link) bool {
 	if !listing.Private || e.Openness() > 1 || !c.http.OnHub(to.url) {
-		return false
-	} else if r.Token == "" {
 		return true
 	}
-	r.Token = ""
-	_, err := c.resolveBy(ctx, r, e.Key, http.MethodHead)
-	return err == nil
+	if !to.direct { // If anyone gets that redirect, the check may be at its end.
+		anonymous := r
+		anonymous.Token = ""
+		if _, err := c.resolveBy(ctx, anonymous, e.Key, http.MethodHead); httpclient.VerdictOf(err) != httpclient.No {
+			return false
+		}
+	}
+	r = r.ForRange(0, 1)
+	r.Header = http.Header{"If-None-Match": {"*"}} // A server checks access first. No redirect is followed.
+	resp, err := c.http.Send(ctx, r)
+	if err != nil {
+		return false
+	}
+	httpclient.Discard(resp)
+	switch resp.StatusCode {
+	case http.StatusNotModified, http.StatusPartialContent:
+		return true
+	default:
+		return (resp.StatusCode == http.StatusOK || httpclient.IsRedirect(resp)) && states(resp, e.Key)
+	}
 }

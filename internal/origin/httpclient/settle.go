@@ -14,7 +14,8 @@ import (
 
 // This file has the one rule for whether a file with no digest has settled. A server reads a file as its writer adds to it, and may
 // make a sound ETag and checksum of whatever is there. So a file has settled only if it has had one size, ETag and date for [Rest].
-// If it was written long ago, its size is enough. That date alone is not, since the writer's clock may be far behind.
+// If it was written long ago, it need only not grow or get a later date. That old date
+// alone is not enough, since the writer's clock may be far behind.
 
 const (
 	// Rest is how long a file must stand still. Dates have whole seconds, so a later write then gets another date.
@@ -58,12 +59,18 @@ type sighting struct {
 	etag, modified string
 }
 
+// Extent is a file's size, and its date as [Modified] spells it.
+type Extent struct {
+	Size     int64
+	Modified string
+}
+
 // Watch follows one file through the answers of one lookup. Its caller pauses for [Rest] between two looks.
 type Watch struct {
 	// Suspect is set if the file is known to have been changing, so that an old date counts for nothing.
 	Suspect bool
-	// Had is the size that the file had at least a Rest ago, or zero.
-	Had int64
+	// Had is how the file was at least a Rest ago, or zero.
+	Had Extent
 
 	client  *Client
 	address string
@@ -76,14 +83,17 @@ func (c *Client) Watch(address string) *Watch { return &Watch{client: c, address
 // Look takes an answer about the file, which has the given size.
 func (w *Watch) Look(h http.Header, size int64) Motion {
 	now, earlier := sighting{size, StrongETag(h), Modified(h)}, w.seen
-	if !w.Suspect && WrittenLongAgo(h) { // Mirrors of a finished file may differ in all but its size.
-		if now = (sighting{size: size}); size > 0 && size == w.Had {
+	still := func(s sighting) bool { return s == now }
+	remembered := now
+	if !w.Suspect && WrittenLongAgo(h) { // Mirrors of a finished file may differ in their ETags and dates. Only a writer keeps moving the date on.
+		still = func(s sighting) bool { return s.size == size && s.modified >= now.modified }
+		if remembered.etag = ""; still(sighting{size: w.Had.Size, modified: w.Had.Modified}) {
 			return Settled
 		}
 	}
-	version := sha256.Sum256(fmt.Appendf(nil, "%q %v", w.address, now))
+	version := sha256.Sum256(fmt.Appendf(nil, "%q %v", w.address, remembered))
 	// Servers may answer in turn, so any earlier look counts.
-	if slices.Contains(earlier, now) || len(earlier) == 0 && w.client.settled.Get(version) != nil {
+	if slices.ContainsFunc(earlier, still) || len(earlier) == 0 && w.client.settled.Get(version) != nil {
 		w.client.settled.Set(version, struct{}{}, ttlcache.NoTTL)
 		return Settled
 	}

@@ -75,7 +75,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	}
 	ctx, series := withSeries(ctx)
 	if known != nil && len(known.Files) == 1 && source.Elapsed(known.Taken, time.Now()) >= httpclient.Rest {
-		series.had = known.Files[0].Key.Size
+		series.had = httpclient.Extent{Size: known.Files[0].Key.Size, Modified: known.Files[0].Modified}
 	}
 	r.Token = ""
 	r.Bare = r.Presigned || !c.http.OnHub(r.URL)

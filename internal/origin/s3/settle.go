@@ -45,8 +45,8 @@ func (b bucket) describeAll(ctx context.Context, prefix string, paths []string, 
 					w = &watched{Watch: b.client.http.Watch(b.objectURL(key))}
 					w.Suspect = resized[paths[i]]
 				}
-				if time.Since(list.ended) >= b.client.rest { // That spares most objects of a long list a second request.
-					w.Had = list.versions[paths[i]].size
+				if v := list.versions[paths[i]]; v.written != 0 && time.Since(list.ended) >= b.client.rest { // That spares most objects of a long list a second request.
+					w.Had = httpclient.Extent{Size: v.size, Modified: time.Unix(0, v.written).UTC().Format(time.RFC3339)}
 				}
 				settled, err := b.look(round, key, paths[i], w, pauses)
 				if err != nil {
