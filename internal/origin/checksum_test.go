@@ -96,7 +96,6 @@ func TestAFileIsHeldToWhateverChecksumItsServerGives(t *testing.T) {
 }
 
 func TestAnETagThatIsNoMD5NeedNotMatch(t *testing.T) {
-	t.Parallel()
 	for settings, class := range map[string]string{`{"endpoint":%q,"opaque_etags":true}`: "STANDARD", `{"endpoint":%q}`: "EXPRESS_ONEZONE"} {
 		server := digitsServer(t, true, "ETag", `"`+anotherStoresID+`"`, "X-Amz-Storage-Class", class)
 		listing, err := newClient(t, "").Lookup(t.Context(), source.Target{URL: "s3://bucket/a.bin"}, fmt.Sprintf(settings, server), nil)

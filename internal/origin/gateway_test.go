@@ -29,7 +29,6 @@ func readObject(t *testing.T, endpoint string) error {
 }
 
 func TestARedirectedReadIsFollowedWithoutCredentials(t *testing.T) {
-	t.Parallel()
 	for name, c := range map[string]struct {
 		store, link string // their ETags
 		status      int
@@ -72,7 +71,6 @@ func TestARedirectedReadIsFollowedWithoutCredentials(t *testing.T) {
 }
 
 func TestAStoresETagNeedsNoQuotes(t *testing.T) {
-	t.Parallel()
 	must(t, readObject(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", "v1")
 		serveDated(w, r, time.Unix(1e9, 0)) // It refuses any If-Match, since that is no valid ETag.

@@ -159,8 +159,9 @@ func TestAFileThatIsOverwrittenOnItsWayIsRefused(t *testing.T) {
 		"ETag": errcode.Changed, "weak ETag": errcode.Unavailable, "Last-Modified": errcode.Unavailable,
 	} {
 		var saved atomic.Bool
+		written := time.Now().Add(-time.Hour)
 		url := serve(t, func(w http.ResponseWriter, r *http.Request) {
-			tag, modified := `"old"`, time.Now().Add(-time.Hour)
+			tag, modified := `"old"`, written
 			if saved.Load() {
 				tag, modified = `"new"`, time.Now()
 			}

@@ -409,7 +409,6 @@ func TestARefusedIfMatchIsAChangeOnlyIfTheVersionDiffers(t *testing.T) {
 }
 
 func TestAnObjectThatIsRewrittenUnderItsOldSHA256IsAnotherVersion(t *testing.T) {
-	t.Parallel()
 	var saves atomic.Int64
 	store := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", `"v1"`)

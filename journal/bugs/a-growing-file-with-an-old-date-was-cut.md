@@ -8,7 +8,7 @@ Found by: an independent test.
 
 **Cause.** An old date alone settled a file, which spared most lookups a second look.
 
-**Fix.** No date settles a file. One with an old date must keep its size for a second, and get no later date. Its ETag may differ and its date may go back, since mirrors of a finished file answer in turn. A whole download also asks again at its end, whatever its date or checksum.
+**Fix.** No date settles a file. One with an old date must stand still for a second like any other, but its date may go back, and its ETag may differ under a date that lasts two seconds, since mirrors of a finished file answer in turn. A whole download also asks again at its end, whatever its date or checksum.
 An earlier listing, or a store's list that is a second old, counts as the first look. So a repeated pull waits for nothing, and only the first second's worth of a prefix's objects is asked about twice.
 
 | Option | Why not |
@@ -17,6 +17,7 @@ An earlier listing, or a store's list that is a second old, counts as the first 
 | Spend the second during the download, in the check after the last range | It is free for large files, but a lease that stands still for a second looks stalled, and a small file has no slack. |
 
 **A gap in the first fix**, which an independent test found: it compared only sizes, so a file that is given its size first and filled afterwards came with zeros (`TestAFileThatIsFilledAtItsFullSizeUnderAnOldDateIsNeverDelivered`).
+Comparing the date too still failed that test in 2 of 20 runs, since the last writes before two looks can fall in one second.
 
 **Cost.** A second for the first pull of each URL with no digest, and of each object or prefix in a store other than Amazon's. A URL with no ETag takes at least a second at every pull. Hubs, registries, `s3://` at Amazon and `#sha256=` are as before.
 

@@ -14,7 +14,7 @@ import (
 
 // This file has the one rule for whether a file with no digest has settled. A server reads a file as its writer adds to it, and may
 // make a sound ETag and checksum of whatever is there. So a file has settled only if it has had one size, ETag and date for [Rest].
-// If it was written long ago, it need only not grow or get a later date. That old date
+// If it was written long ago, it may also differ as mirrors do. An old date
 // alone is not enough, since the writer's clock may be far behind.
 
 const (
@@ -59,10 +59,10 @@ type sighting struct {
 	etag, modified string
 }
 
-// Extent is a file's size, and its date as [Modified] spells it.
-type Extent struct {
-	Size     int64
-	Modified string
+// Version is a file's size, its [StrongETag] and its [Modified].
+type Version struct {
+	Size           int64
+	ETag, Modified string
 }
 
 // Watch follows one file through the answers of one lookup. Its caller pauses for [Rest] between two looks.
@@ -70,7 +70,7 @@ type Watch struct {
 	// Suspect is set if the file is known to have been changing, so that an old date counts for nothing.
 	Suspect bool
 	// Had is how the file was at least a Rest ago, or zero.
-	Had Extent
+	Had Version
 
 	client  *Client
 	address string
@@ -80,20 +80,30 @@ type Watch struct {
 // Watch returns a watch on the file at an address.
 func (c *Client) Watch(address string) *Watch { return &Watch{client: c, address: address} }
 
+// mirrors reports whether a sighting differs from earlier ones as those of a finished file's mirrors may, and as no writer's do:
+// the size is the same, and the date has gone back, or has stood still for two Rests. One Rest may pass within one date.
+func mirrors(earlier []sighting, now sighting) bool {
+	for i, s := range earlier {
+		if s.size == now.size && (s.modified > now.modified || s.modified == now.modified && i < len(earlier)-1) {
+			return true
+		}
+	}
+	return false
+}
+
 // Look takes an answer about the file, which has the given size.
 func (w *Watch) Look(h http.Header, size int64) Motion {
 	now, earlier := sighting{size, StrongETag(h), Modified(h)}, w.seen
-	still := func(s sighting) bool { return s == now }
 	remembered := now
-	if !w.Suspect && WrittenLongAgo(h) { // Mirrors of a finished file may differ in their ETags and dates. Only a writer keeps moving the date on.
-		still = func(s sighting) bool { return s.size == size && s.modified >= now.modified }
-		if remembered.etag = ""; still(sighting{size: w.Had.Size, modified: w.Had.Modified}) {
+	if !w.Suspect && WrittenLongAgo(h) {
+		if remembered.etag = ""; now == (sighting{w.Had.Size, w.Had.ETag, w.Had.Modified}) {
 			return Settled
 		}
 	}
 	version := sha256.Sum256(fmt.Appendf(nil, "%q %v", w.address, remembered))
 	// Servers may answer in turn, so any earlier look counts.
-	if slices.ContainsFunc(earlier, still) || len(earlier) == 0 && w.client.settled.Get(version) != nil {
+	if slices.Contains(earlier, now) || !w.Suspect && WrittenLongAgo(h) && mirrors(earlier, now) ||
+		len(earlier) == 0 && w.client.settled.Get(version) != nil {
 		w.client.settled.Set(version, struct{}{}, ttlcache.NoTTL)
 		return Settled
 	}

@@ -25,7 +25,7 @@ type series struct {
 	// sampled is set once the lookup has looked for the newest date.
 	sampled bool
 	// had is as in [httpclient.Watch].
-	had httpclient.Extent
+	had httpclient.Version
 }
 
 // withSeries returns the context of one lookup, whose requests must not overlap.

@@ -75,7 +75,8 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	}
 	ctx, series := withSeries(ctx)
 	if known != nil && len(known.Files) == 1 && source.Elapsed(known.Taken, time.Now()) >= httpclient.Rest {
-		series.had = httpclient.Extent{Size: known.Files[0].Key.Size, Modified: known.Files[0].Modified}
+		e := known.Files[0]
+		series.had = httpclient.Version{Size: e.Key.Size, ETag: e.ETag, Modified: e.Modified}
 	}
 	r.Token = ""
 	r.Bare = r.Presigned || !c.http.OnHub(r.URL)

@@ -46,7 +46,7 @@ func (b bucket) describeAll(ctx context.Context, prefix string, paths []string, 
 					w.Suspect = resized[paths[i]]
 				}
 				if v := list.versions[paths[i]]; v.written != 0 && time.Since(list.ended) >= b.client.rest { // That spares most objects of a long list a second request.
-					w.Had = httpclient.Extent{Size: v.size, Modified: time.Unix(0, v.written).UTC().Format(time.RFC3339)}
+					w.Had = httpclient.Version{Size: v.size, ETag: `"` + v.etag + `"`, Modified: time.Unix(0, v.written).UTC().Format(time.RFC3339)}
 				}
 				settled, err := b.look(round, key, paths[i], w, pauses)
 				if err != nil {
