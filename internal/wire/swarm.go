@@ -78,6 +78,8 @@ type Request struct {
 	Ahead bool `cbor:"10,keyasint,omitzero"`
 	// Relayed says that the sender will pass the piece on as it arrives, and so needs its leaves.
 	Relayed bool `cbor:"9,keyasint,omitzero"`
+	// Starved says that no other peer has lately sent the sender any of the release.
+	Starved bool `cbor:"20,keyasint,omitzero"`
 	// End, if set, is the start of the first block that the sender does not want.
 	End int64 `cbor:"30,keyasint,omitzero"`
 	// These are for ForRanges links. Relay asks for a whole piece from the receiver's memory, and Midstates for the piece's midstates.
@@ -97,6 +99,8 @@ type Ready struct {
 	Key source.Key `cbor:"1,keyasint,omitzero"`
 	// Pieces, if set, are those of that file that have yet to leave the sender's rack.
 	Pieces Bits `cbor:"2,keyasint,omitempty"`
+	// Allotted says that the sender has a part of that file to pass on, as in [Lot]. It asks for requests for that file, with OrAny.
+	Allotted bool `cbor:"20,keyasint,omitzero"`
 }
 
 // Pass gives up the room that a Ready reserved, and the sender's place in line.
@@ -120,10 +124,12 @@ type Uplink struct {
 	Capped bool `cbor:"6,keyasint,omitzero"`
 	// Hoards says that the node has brought pieces into its rack faster than it can pass them on.
 	Hoards bool `cbor:"7,keyasint,omitzero"`
-	// Outruns says that the node gains pieces from its rack much faster than they leave for the other racks that wait for them.
+	// Outruns says that the node gains pieces from its rack, or could send them, much faster than they leave for the other racks that wait.
 	Outruns bool `cbor:"8,keyasint,omitzero"`
 	// Carries says that the node brings pieces into its rack alone, and that the other gateways should stand by.
 	Carries bool `cbor:"9,keyasint,omitzero"`
+	// Roomy says that one transfer from a machine nearby is much faster than the node's whole download, so that ports are not the limit.
+	Roomy bool `cbor:"10,keyasint,omitzero"`
 }
 
 // Cancel asks the receiver to refuse a request if it still can.
