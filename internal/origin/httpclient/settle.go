@@ -95,14 +95,15 @@ func mirrors(earlier []sighting, now sighting) bool {
 func (w *Watch) Look(h http.Header, size int64) Motion {
 	now, earlier := sighting{size, StrongETag(h), Modified(h)}, w.seen
 	remembered := now
-	if !w.Suspect && WrittenLongAgo(h) {
+	old := !w.Suspect && WrittenLongAgo(h)
+	if old {
 		if remembered.etag = ""; now == (sighting{w.Had.Size, w.Had.ETag, w.Had.Modified}) {
 			return Settled
 		}
 	}
 	version := sha256.Sum256(fmt.Appendf(nil, "%q %v", w.address, remembered))
 	// Servers may answer in turn, so any earlier look counts.
-	if slices.Contains(earlier, now) || !w.Suspect && WrittenLongAgo(h) && mirrors(earlier, now) ||
+	if slices.Contains(earlier, now) || old && mirrors(earlier, now) ||
 		len(earlier) == 0 && w.client.settled.Get(version) != nil {
 		w.client.settled.Set(version, struct{}{}, ttlcache.NoTTL)
 		return Settled
@@ -112,7 +113,7 @@ func (w *Watch) Look(h http.Header, size int64) Motion {
 		return !slices.ContainsFunc(earlier, func(s sighting) bool { return s.size != now.size || !same(s) })
 	}
 	switch {
-	case len(earlier) == 0:
+	case len(earlier) == 0, old && all(func(s sighting) bool { return s.modified == now.modified }):
 		return Unproven
 	case all(func(s sighting) bool { return s.etag == now.etag && !source.IsPlaceholder(s.etag) }):
 		return Redated

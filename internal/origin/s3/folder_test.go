@@ -30,6 +30,8 @@ type store struct {
 	failUploads func(http.ResponseWriter)
 	// after, if set, is called after each request, and may write.
 	after func(r *http.Request)
+	// written is the date of every object, from the first request on.
+	written time.Time
 }
 
 func etagOf(content string) string { return fmt.Sprintf(`"%x"`, md5.Sum([]byte(content))) }
@@ -49,7 +51,8 @@ func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, "</ListMultipartUploadsResult>")
 		return
 	}
-	w.Header().Set("Last-Modified", time.Now().Add(-10*time.Minute).UTC().Format(http.TimeFormat))
+	s.written = cmp.Or(s.written, time.Now().Add(-10*time.Minute))
+	w.Header().Set("Last-Modified", s.written.UTC().Format(http.TimeFormat))
 	if s.after != nil {
 		defer s.after(r)
 	}
