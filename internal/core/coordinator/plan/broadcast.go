@@ -16,7 +16,7 @@ const (
 	minPieces  = 16
 	maxHolders = 4
 	// Among more members or racks than these, trouble with some is certain, and the trees are deep.
-	maxMembers = 512
+	maxMembers = 128
 	maxRacks   = 16
 	// A newcomer is taken in until the others have one part in lateShare of the pieces, and latePieces.
 	lateShare  = 8
