@@ -130,6 +130,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A mirror's HEAD counted as access](a-mirrors-head-counted-as-access.md)
 - [Sound gateways declared a hoard, and each brought in everything](sound-gateways-declare-a-hoard.md)
 - [An exporter crashed on a file that it had yet to open](an-exporter-crashes-on-a-file-that-is-opening.md)
+- [A hub with slow connections was taken for a thin link](a-narrow-hub-looked-like-a-thin-link.md)
+- [A link with a short queue failed leases while it brought bytes](a-short-queue-failed-leases.md)
 
 ## Found after 0.2.0
 
