@@ -40,6 +40,36 @@ func TestOneSlowMachineEndsNoPlanWhereverItIs(t *testing.T) {
 	}
 }
 
+func TestHiccupsThatAreFarApartEndNoPlan(t *testing.T) {
+	s := broadcast(1, 12, 4*MiB, sharded(2, 32*MiB))
+	s.InRacks(3, 4, 4, 4)
+	for i, victim := range []int{1, 5, 2} {
+		s.Faults = append(s.Faults, Fault{
+			Kind: SlowUpload, Victims: []int{victim}, Rate: MiB / 2, Delay: s.Pulls[0].At + time.Duration(1+5*i)*time.Second, For: 2 * time.Second,
+		})
+	}
+	wantPlanToLast(t, s, 1.25)
+}
+
+func TestAPlanEndsEarlyIfAskersTrickleIn(t *testing.T) {
+	s := broadcast(1, 24, 16*MiB, sharded(3, 40*MiB))
+	s.Stagger(s.Floor() / 2)
+	var trace strings.Builder
+	if f := Measure(s, &trace); f.Err != nil || f.Worst().Ratio() > 1.2 || strings.Contains(trace.String(), "asked late") {
+		t.Errorf("the worst wait is %.2f times its floor, or the plan ran until an asker was late; error: %v", f.Worst().Ratio(), f.Err)
+	}
+}
+
+// Racks that nobody has named look the same, when the trees cross their links many times.
+func TestAPlanWithoutRacksEndsIfPortsStayIdle(t *testing.T) {
+	s := broadcast(1, 12, 16*MiB, sharded(1, 12*MiB))
+	s.Sites[0].Ports = map[int]int64{11: 3 * MiB}
+	var trace strings.Builder
+	if f := Measure(s, &trace); f.Err != nil || !strings.Contains(trace.String(), "ends a plan: ports were mostly idle") {
+		t.Errorf("the plan ran to the end; error: %v", f.Err)
+	}
+}
+
 func TestOneLateAskerEndsNoPlan(t *testing.T) {
 	for _, late := range []int{2, 8, 16} {
 		s := fourRacks(2)
@@ -63,6 +93,17 @@ func TestAPlanPassesOverABusyHolderAndReplacesALostOne(t *testing.T) {
 				s.troubleHolders(holders[0], holders[1], divisor)
 				wantPlanToLast(t, s, 1.25)
 			})
+		}
+	}
+}
+
+// The whole release reaches the slow machine within a tick, so it has no intake left to compare its links with.
+func TestAMachineThatHasFinishedStillReportsItsSlowUplink(t *testing.T) {
+	for victim := range 7 {
+		s := broadcast(6, 8, 400*MiB, sharded(2, 12*MiB))
+		s.Faults = []Fault{{Kind: SlowUpload, Victims: []int{victim}, Rate: 2 * MiB, Delay: time.Second, For: time.Minute}}
+		if f := Measure(s, nil); f.Err != nil || f.Worst().Wait > 2*time.Second {
+			t.Errorf("machine %d held the others up for %v; error: %v", victim, f.Worst().Wait, f.Err)
 		}
 	}
 }

@@ -14,7 +14,8 @@ import (
 
 // This file has the one rule for whether a file with no digest has settled. A server reads a file as its writer adds to it, and may
 // make a sound ETag and checksum of whatever is there. So a file has settled only if it has had one size, ETag and date for [Rest].
-// If it was written long ago, its size is enough. That date alone is not, since the writer's clock may be far behind.
+// If it was written long ago, it may also differ as mirrors do. An old date
+// alone is not enough, since the writer's clock may be far behind.
 
 const (
 	// Rest is how long a file must stand still. Dates have whole seconds, so a later write then gets another date.
@@ -58,12 +59,18 @@ type sighting struct {
 	etag, modified string
 }
 
+// Version is a file's size, its [StrongETag] and its [Modified].
+type Version struct {
+	Size           int64
+	ETag, Modified string
+}
+
 // Watch follows one file through the answers of one lookup. Its caller pauses for [Rest] between two looks.
 type Watch struct {
 	// Suspect is set if the file is known to have been changing, so that an old date counts for nothing.
 	Suspect bool
-	// Had is the size that the file had at least a Rest ago, or zero.
-	Had int64
+	// Had is how the file was at least a Rest ago, or zero.
+	Had Version
 
 	client  *Client
 	address string
@@ -73,17 +80,31 @@ type Watch struct {
 // Watch returns a watch on the file at an address.
 func (c *Client) Watch(address string) *Watch { return &Watch{client: c, address: address} }
 
+// mirrors reports whether a sighting differs from earlier ones as those of a finished file's mirrors may, and as no writer's do:
+// the size is the same, and the date has gone back, or has stood still for two Rests. One Rest may pass within one date.
+func mirrors(earlier []sighting, now sighting) bool {
+	for i, s := range earlier {
+		if s.size == now.size && (s.modified > now.modified || s.modified == now.modified && i < len(earlier)-1) {
+			return true
+		}
+	}
+	return false
+}
+
 // Look takes an answer about the file, which has the given size.
 func (w *Watch) Look(h http.Header, size int64) Motion {
 	now, earlier := sighting{size, StrongETag(h), Modified(h)}, w.seen
-	if !w.Suspect && WrittenLongAgo(h) { // Mirrors of a finished file may differ in all but its size.
-		if now = (sighting{size: size}); size > 0 && size == w.Had {
+	remembered := now
+	old := !w.Suspect && WrittenLongAgo(h)
+	if old {
+		if remembered.etag = ""; now == (sighting{w.Had.Size, w.Had.ETag, w.Had.Modified}) {
 			return Settled
 		}
 	}
-	version := sha256.Sum256(fmt.Appendf(nil, "%q %v", w.address, now))
+	version := sha256.Sum256(fmt.Appendf(nil, "%q %v", w.address, remembered))
 	// Servers may answer in turn, so any earlier look counts.
-	if slices.Contains(earlier, now) || len(earlier) == 0 && w.client.settled.Get(version) != nil {
+	if slices.Contains(earlier, now) || old && mirrors(earlier, now) ||
+		len(earlier) == 0 && w.client.settled.Get(version) != nil {
 		w.client.settled.Set(version, struct{}{}, ttlcache.NoTTL)
 		return Settled
 	}
@@ -92,7 +113,7 @@ func (w *Watch) Look(h http.Header, size int64) Motion {
 		return !slices.ContainsFunc(earlier, func(s sighting) bool { return s.size != now.size || !same(s) })
 	}
 	switch {
-	case len(earlier) == 0:
+	case len(earlier) == 0, old && all(func(s sighting) bool { return s.modified == now.modified }):
 		return Unproven
 	case all(func(s sighting) bool { return s.etag == now.etag && !source.IsPlaceholder(s.etag) }):
 		return Redated

@@ -16,11 +16,16 @@ const (
 	minPieces  = 16
 	maxHolders = 4
 	// Among more members or racks than these, trouble with some is certain, and the trees are deep.
-	maxMembers = 512
+	maxMembers = 128
 	maxRacks   = 16
 	// A newcomer is taken in until the others have one part in lateShare of the pieces, and latePieces.
 	lateShare  = 8
 	latePieces = 8
+	// From one part in earlyShare on, and after rushTime, the plan ends if askers come so slowly that the whole site would need over one
+	// part in trickleShare.
+	earlyShare   = 24
+	rushTime     = 500 * time.Millisecond
+	trickleShare = 4
 	// answerTime is how long a suspect has to show that it is running, beyond twice the longest that any has taken.
 	answerTime = 120 * time.Millisecond
 	// maxMates bounds how many of a stopped member's mates become suspects.
@@ -47,8 +52,8 @@ type broadcast struct {
 	send    func(wire.Addr, wire.Message)
 	report  func(Ending) // or nil
 	phase   phase
-	// began is when the plan began to run, and now the time of the last Flush.
-	began, now time.Time
+	// asked is the time of the first Flush, began is when the plan began to run, and now the time of the last Flush.
+	asked, began, now time.Time
 	// files are the plannable files that somebody waits for.
 	files []*availability.File
 	// racks are in the order in which they first asked, and none is empty.
@@ -59,11 +64,12 @@ type broadcast struct {
 	// holders are the best first. Source is the one that supplies the racks that have none.
 	holders []*holder
 	source  *holder
-	// peak is the best pace of any holder, and port the best rate at which a member has had a piece. Probed is set once that has been acted on.
+	// peak is the best pace of any holder, and port the best rate at which a member has had a piece. Pardons counts the
+	// times that all holders fell short.
 	peak, port float64
-	probed     bool
-	// slowLinks counts the links between racks that have lagged.
-	slowLinks int
+	pardons    int
+	// slowLink is when a lagging link between racks was last put down to a machine.
+	slowLink time.Time
 	// looked counts the calls of reviewStragglers.
 	looked int
 	// changed is set if the members or the holders have, since the trees were arranged.
@@ -104,6 +110,9 @@ type place struct {
 	inlinks [wire.Stripes]complaints
 	// blamed is the parent that went to the edge for its link to this member, or nil.
 	blamed *place
+	// convictions counts the times that it was found to lag, and convicted is the last.
+	convictions int
+	convicted   time.Time
 	// suspected is when the machine was last asked to show that it is running.
 	suspected time.Time
 }
@@ -128,6 +137,8 @@ func (b *broadcast) asks(h *availability.Holding) {
 	}
 	switch {
 	case b.phase == ended, b.closed, b.places[h.Member] != nil:
+	case h.Held().None() && b.trickles(h.File().SiteSize()):
+		b.end("machines are asking one by one", h.Member.Addr)
 	case h.Held().None() && b.underWay():
 		if p := b.admit(h.Member); b.hasSeat(p.rack) {
 			b.moveToEdge(p, "a machine asked late")
@@ -152,16 +163,26 @@ func (b *broadcast) pieces(of *place) (all, held int) {
 	return all, held
 }
 
+// progress counts the release's pieces, and those that the first member outside the holders' racks has.
+func (b *broadcast) progress() (all, held int) {
+	if len(b.racks) == 0 {
+		return 0, 0
+	}
+	return b.pieces(b.racks[max(slices.IndexFunc(b.racks, (*rack).dependent), 0)].members()[0])
+}
+
 // underWay reports whether it is too late for a machine that has nothing to supply others. It would fill its gaps through links
 // that have no room for that.
 func (b *broadcast) underWay() bool {
-	if len(b.racks) == 0 {
-		return false
-	}
-	// The first member outside the holders' racks shows how far the release has come.
-	pacer := b.racks[max(slices.IndexFunc(b.racks, (*rack).dependent), 0)].members()[0]
-	all, held := b.pieces(pacer)
+	all, held := b.progress()
 	return held > max(latePieces, all/lateShare)
+}
+
+// trickles reports whether askers will probably still be coming once the plan is under way. The sooner it ends, the less that costs.
+func (b *broadcast) trickles(site int) bool {
+	all, held := b.progress()
+	early := b.now.Sub(b.asked) > rushTime && held > all/earlyShare && !b.underWay()
+	return early && held*site*trickleShare > all*len(b.places)
 }
 
 func (r *rack) dependent() bool { return r.holder == nil }
@@ -285,11 +306,11 @@ func (b *broadcast) rearrange(now time.Time) {
 	for _, h := range b.holders {
 		members := b.arrangeBelow(h)
 		if len(members) == 0 {
-			h.supply(now, nil)
+			h.supply(now, nil, nil)
 			continue
 		}
-		h.supply(now, members[0])
-		if i := slices.IndexFunc(members[1:], func(p *place) bool { return p.children != allStripes }); i >= 0 && !b.probed {
+		h.supply(now, members[0], b.files)
+		if i := slices.IndexFunc(members[1:], func(p *place) bool { return p.children != allStripes }); i >= 0 && b.pardons < maxNewTops {
 			probes = append(probes, members[1+i])
 		}
 	}
@@ -344,6 +365,14 @@ func (b *broadcast) arrangeBelow(h *holder) (members []*place) {
 		assign(edge, 1, spare[1])
 	}
 	return members
+}
+
+// bytesOf returns how much the member has of a file.
+func (p *place) bytesOf(f *availability.File) int64 {
+	if h := p.Holding(f.Key); h != nil {
+		return f.Bytes(h.Held())
+	}
+	return 0
 }
 
 func (p *place) planned() bool { return p.told.parents[0].IsValid() }

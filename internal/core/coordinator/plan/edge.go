@@ -14,15 +14,17 @@ import (
 
 const (
 	// A machine goes to the edge once its lag has cost the machines below it mostLost. Its first complaint stands for firstComplaint.
-	// Where no seat is free a wrong verdict costs more.
-	mostLost         = 180 * time.Millisecond
-	mostLostUnseated = 330 * time.Millisecond
-	firstComplaint   = 400 * time.Millisecond
-	complaintLife    = time.Second
-	// maxSlowLinks is how many links between racks are put down to a machine. The next shows that a rack's own link is the limit.
-	maxSlowLinks = 1
-	// A member may lack one part in stragglerShare of the pieces that its top has, and stragglerPieces for the depth of the trees.
-	stragglerShare  = 4
+	mostLost       = 230 * time.Millisecond
+	firstComplaint = 400 * time.Millisecond
+	// Complaints follow each other closely if they come within complaintLife, or within the time of complaintPieces.
+	complaintLife   = time.Second
+	complaintPieces = 8
+	// paroleTime is how far apart two lags must be to count as unrelated.
+	paroleTime = 4 * time.Second
+	// A member may lack one part in stragglerShare of the release, of what its top had some time ago. That is stragglerTime, or the
+	// time of stragglerPieces, which covers the depth of the trees.
+	stragglerShare  = 5
+	stragglerTime   = 1500 * time.Millisecond
 	stragglerPieces = 16
 	// The mesh takes about meshLoss times the square root of the number of pieces longer than the trees do, counted in pieces.
 	meshLoss = 1.7
@@ -34,18 +36,18 @@ func (p *place) atEdge() bool { return p.rack.seated == p || slices.Contains(p.r
 
 // complaints are those of one link, or uplink, that have followed each other closely.
 type complaints struct {
-	first, last time.Time
-	from        *place
+	first, until time.Time
+	from         *place
 }
 
-func (c *complaints) current(now time.Time) bool { return now.Sub(c.last) < complaintLife }
+func (c *complaints) current(now time.Time) bool { return now.Before(c.until) }
 
 // add returns for how long the complaints have gone on.
-func (c *complaints) add(now time.Time, from *place) time.Duration {
+func (c *complaints) add(now time.Time, life time.Duration, from *place) time.Duration {
 	if !c.current(now) {
 		c.first = now
 	}
-	c.last, c.from = now, from
+	c.until, c.from = now.Add(life), from
 	return now.Sub(c.first)
 }
 
@@ -60,16 +62,13 @@ func (b *broadcast) judgeLag(now time.Time, p *place, complaint *wire.PlanFailin
 	if !(share < wire.LagShare) {
 		return
 	}
-	allowed := mostLost
-	if !b.hasSeat(p.rack) {
-		allowed = mostLostUnseated
-	}
+	life := time.Duration(float64(complaintLife) * max(1, complaintPieces/b.piecesIn(source, complaintLife)))
 	lost := func(lasted time.Duration) bool {
-		return (1-share)*(lasted+firstComplaint).Seconds() > allowed.Seconds()
+		return (1-share)*(lasted+firstComplaint).Seconds() > mostLost.Seconds()
 	}
 	if complaint.Laggard == p.Addr {
-		if lost(p.uplink.add(now, p)) {
-			b.moveToEdge(p, "too many machines lagged")
+		if lost(p.uplink.add(now, life, p)) {
+			b.convict(now, p)
 		}
 		return
 	}
@@ -82,23 +81,39 @@ func (b *broadcast) judgeLag(now time.Time, p *place, complaint *wire.PlanFailin
 	stripe := slices.Index(child.parents[:], p)
 	link, other := &child.inlinks[stripe], &child.inlinks[1-stripe]
 	twice := (link.current(now) && link.from != p) || (other.current(now) && other.from != p)
-	lasted := link.add(now, p)
+	lasted := link.add(now, life, p)
 	switch {
 	case twice && lost(lasted): // Two parents agree.
 		b.acquit(child.blamed)
-		b.moveToEdge(child, "too many machines lagged")
+		b.convict(now, child)
 	case !lost(lasted - firstComplaint/2):
 	case child.Rack == p.Rack && len(children) > 1:
-		b.moveToEdge(child, "too many machines lagged")
-	case child.Rack != p.Rack && b.slowLinks >= maxSlowLinks:
+		b.convict(now, child)
+	case child.Rack != p.Rack && now.Sub(b.slowLink) < paroleTime: // A rack's own link is the limit.
 		b.end("links between racks lagged", p.Addr)
 	default:
 		if child.Rack != p.Rack {
-			b.slowLinks++
+			b.slowLink = now
 		}
 		child.blamed = p
-		b.moveToEdge(p, "too many machines lagged")
+		b.convict(now, p)
 	}
+}
+
+// convict moves a member that lags to the edge. A hiccup looks like lag, and a long release meets several. So a member that has long
+// had the seat for its first lag gives it up.
+func (b *broadcast) convict(now time.Time, p *place) {
+	if p.atEdge() {
+		return
+	}
+	for _, r := range b.racks {
+		sharesSeat := r == p.rack || (b.fedBySource(r) && b.fedBySource(p.rack))
+		if s := r.seated; s != nil && sharesSeat && s.convictions == 1 && now.Sub(s.convicted) > paroleTime {
+			b.acquit(s)
+		}
+	}
+	p.convictions, p.convicted = p.convictions+1, now
+	b.moveToEdge(p, "too many machines lagged")
 }
 
 // acquit takes a member back into the trees, if it is seated. It may be nil.
@@ -108,20 +123,26 @@ func (b *broadcast) acquit(p *place) {
 	}
 }
 
-// reviewStragglers ends the plan if a member is far behind its top, although no parent has said so. A parent that has finished has
-// nothing to compare its links with. One member is looked at each time, since a laggard holds up many.
-func (b *broadcast) reviewStragglers() {
+// reviewStragglers ends the plan if a member is far behind its top, although no parent has said so. A parent that finished long ago
+// watches its links no more. One member is looked at each time, since a laggard holds up many.
+func (b *broadcast) reviewStragglers(now time.Time) {
+	for _, h := range b.holders {
+		if since := now.Sub(h.sample.marked); h.top != nil && since > stragglerTime && b.piecesIn(h, since) > stragglerPieces {
+			h.sample.due, h.sample.mark, h.sample.marked = h.sample.mark, h.sample.held, now
+		}
+	}
 	members := b.members()
 	b.looked++
 	p := members[b.looked%len(members)]
 	h := b.holderOf(p)
-	if h == nil || h.top == nil || p.atEdge() {
+	if h == nil || p.atEdge() {
 		return
 	}
-	_, own := b.pieces(p)
-	all, top := b.pieces(h.top)
-	unreported := h.meanPace() * complaintLife.Seconds() / float64(b.files[0].Layout.PieceLength)
-	if float64(top-own) > float64(all)/stragglerShare+unreported+stragglerPieces {
+	var size, lacked int64
+	for _, f := range b.files {
+		size, lacked = size+f.Key.Size, lacked+max(h.sample.due[f]-p.bytesOf(f), 0)
+	}
+	if lacked > max(size, h.sample.all)/stragglerShare {
 		b.end("a machine was far behind the others", p.Addr)
 	}
 }
@@ -138,9 +159,6 @@ func (b *broadcast) holderOf(p *place) *holder {
 // moveToEdge has a member supply nobody. If it is seated, its rack goes to the bottom of the trees, where the spare copy is.
 func (b *broadcast) moveToEdge(p *place, cause string) {
 	r := p.rack
-	if p.atEdge() {
-		return
-	}
 	r.places, b.changed = replaceWithLast(r.places, p), true
 	if !b.hasSeat(r) {
 		r.fed = append(r.fed, p)

@@ -24,6 +24,8 @@ const (
 	leastSample  = 400 * time.Millisecond
 	sampleTime   = 2 * time.Second
 	samplePieces = 32
+	// maxNewTops is how often the top is suspected. Each new one takes again what it was behind by.
+	maxNewTops = 2
 	// A holder without a rival gives another a trial after trialPieces, if trialShare times as many are left.
 	trialPieces = 8
 	trialShare  = 4
@@ -52,8 +54,9 @@ type sample struct {
 	// opened is when the member became the top, and all is what it has gained since.
 	opened time.Time
 	all    int64
-	// held is what the top had of each file at the last review.
-	held map[*availability.File]int64
+	// held is what the top had of each file at the last review, mark what it had at marked, and due what it had at the mark before.
+	held, mark, due map[*availability.File]int64
+	marked          time.Time
 }
 
 // holderPolicy is what the planner needs to know of the holders' other work.
@@ -64,10 +67,13 @@ type holderPolicy struct {
 
 func (h *holder) fit() bool { return !h.slow && h.silent.IsZero() }
 
-// supply makes a member the holder's top.
-func (h *holder) supply(now time.Time, top *place) {
-	if h.top != top {
-		h.top, h.sample = top, sample{opened: now}
+// supply makes a member, or nobody, the holder's top.
+func (h *holder) supply(now time.Time, top *place, files []*availability.File) {
+	if h.top == top {
+		return
+	}
+	if h.top, h.sample = top, (sample{opened: now}); top != nil {
+		h.sample.count(top, files)
 	}
 }
 
@@ -77,6 +83,11 @@ func (h *holder) meanPace() float64 {
 		return h.pace
 	}
 	return float64(h.sample.all) / max(h.top.Reported.Sub(h.sample.opened), slackTime).Seconds()
+}
+
+// piecesIn returns how many pieces the holder sends in some time.
+func (b *broadcast) piecesIn(h *holder, d time.Duration) float64 {
+	return h.meanPace() * d.Seconds() / float64(b.files[0].Layout.PieceLength)
 }
 
 // listHolders brings the holders up to date, and puts the best first.
@@ -121,6 +132,11 @@ func falseFirst(x, y bool) int {
 func (b *broadcast) chooseHolders(policy holderPolicy) {
 	if b.listHolders(policy); len(b.holders) == 0 || len(b.racks) == 0 {
 		b.end("no machine that is free to send them has all the files", wire.Addr{})
+		return
+	}
+	if best := b.holders[0]; best.slow && b.pardons > 0 && portShare*b.port > best.pace && !slices.ContainsFunc(b.racks, (*rack).dependent) {
+		// No link between racks needs the plan, and the trees may be crossing links that nobody has named.
+		b.end("ports were mostly idle, whichever machine was at the top", wire.Addr{})
 		return
 	}
 	if b.holders[0].slow {
@@ -168,11 +184,12 @@ func (b *broadcast) pardon() {
 	}
 	for _, h := range b.holders {
 		h.slow = h.pace < (1-paceTolerance)*best
-		if h.top != nil {
+		if h.top != nil && b.pardons < maxNewTops {
 			b.replaceTop(h.top)
 		}
 	}
-	b.peak, b.port, b.probed = 0, 0, true
+	b.peak, b.port = 0, 0
+	b.pardons++
 }
 
 // replaceTop has a member change places with the last of its rack, or its rack with the last rack.
@@ -197,6 +214,9 @@ func (b *broadcast) reviewPaces() {
 	renew := false
 	for _, h := range inUse {
 		took, gained := h.sampled(), float64(h.sample.bytes)
+		if h.sample.left == 0 {
+			h.pace = h.meanPace()
+		}
 		if h.sample.left == 0 || took < leastSample {
 			continue
 		}
@@ -235,9 +255,7 @@ func (s *sample) count(top *place, files []*availability.File) {
 	held, gained := make(map[*availability.File]int64, len(files)), int64(0)
 	s.left = 0
 	for _, f := range files {
-		if h := top.Holding(f.Key); h != nil {
-			held[f] = f.Bytes(h.Held())
-		}
+		held[f] = top.bytesOf(f)
 		if s.left += f.Key.Size - held[f]; s.held != nil {
 			gained += max(held[f]-s.held[f], 0)
 		}
