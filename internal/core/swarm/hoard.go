@@ -76,9 +76,11 @@ func (k *rack) reviewHoards(files []*file) {
 	k.hoards.reviewed, k.hoards.sent, k.hoards.received = k.now, k.up.sent, k.down.received
 }
 
-// leavesImportsToMates reports whether a hoarding node can get on with a file from inside its rack.
+// leavesImportsToMates reports whether a hoarding node can get on with a file from inside its rack. A former owner
+// does not try again soon, since the others have more than enough for its rack's thin link.
 func (k *rack) leavesImportsToMates(f *file) bool {
-	return k.hoarding() && slices.ContainsFunc(f.views, func(v *view) bool {
+	deposed := !k.ownership.changed.IsZero() && k.now.Sub(k.hoards.until) < forgetRateAfter
+	return (k.hoarding() || deposed) && slices.ContainsFunc(f.views, func(v *view) bool {
 		return v.partner() && k.sound(v.neighbour) && !k.stuck(v.neighbour)
 	}) && k.now.Sub(k.fromMate) < stuckAfter
 }
