@@ -55,7 +55,7 @@ Simulated figures are for 96 pieces in racks.
 - **The piece in flight is broken off** when a member gets a new parent. It was being relayed at a crawl, and held up every link below. Their senders were then taken for laggards. Three falling uplinks went from 1.53 to 1.41.
 - **Newcomers are taken in for an eighth of the release**, where it was a sixteenth. With 480 pieces, askers over an eighth went from 1.17 to 1.12. On real daemons such a crowd took 28.4 s against 29.4, in one run each.
 - **A trickle ends the plan early.** Askers over half of the floor went from 1.43 to 1.40, with five seeds of six at 1.36 or less. Real runs showed no change.
-- **No plan beyond 16 racks or 512 askers.** That leaves large sites to [the mesh's owners](an-owner-for-a-thin-link.md). On links without loss, 60 thin racks had taken 1.07 with trees.
+- **No plan beyond 16 racks or 128 askers.** The bound was 512 at first, but 399 askers of one holder then took up to 51.7 s on a floor of 32, where plans that end early had taken 42 to 44. That leaves large sites to [the mesh's owners](an-owner-for-a-thin-link.md). On links without loss, 60 thin racks had taken 1.07 with trees.
 
 The holder's rack no longer has rules of its own, and a verdict of "slow uplink" no longer ends a plan. That verdict was false whenever the site's ports had been faster a moment before.
 

@@ -18,6 +18,8 @@ Independent tests of b7b3db12 found 27 bugs beyond the known ones. Tests of the 
 | Unfinished files | A safetensors writer that rests for seconds can give exit 8 in place of a wait. |
 | Engines | No GPU, quantized model or engine on several ranks has been run. |
 | Access | S3's proof still accepts a `HEAD`, and so does [the hub's in two cases](bugs/a-mirrors-head-counted-as-access.md). |
+| A small release behind a big one | `TestASmallReleaseIsNotStuckBehindABigOne` failed once, at a load of about 200: the small file came after 54 MB of the big one, where 32 MiB are allowed. A stalled node may overrate the link, and get long leases. Not traced. |
+| The origin bound with `rm` | Two random runs that removed a release in mid-download were flagged, one of them on b7b3db12. Not traced. |
 | A stream's pages | A caller that punches a hole between the check and the write charges the daemon for that write. |
 
 The tests of real daemons ran whole only a few times, so rare failures may remain.

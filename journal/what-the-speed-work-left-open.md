@@ -9,11 +9,10 @@ The simulation never draws a file without an origin, which is how a crash of the
 
 ## Broadcast
 
-1. On 3,000 real daemons a plan ends after 1.2 s, because one machine lags ([the third table](where-the-time-goes.md)). A plan has to outlive that.
-2. The simulation's links lose no packets, and it gives 1.06 where real machines give 1.75. Reproduce a rack behind a dropping link locally before another run at scale.
-3. With 3,000 askers the listing takes 0.4 to 1.3 s, and the first piece comes a second later. Each answer encodes the listing again, at the coordinator and at the leader. Profile a coordinator at that size.
-4. A plan that ends is slower than no plan ([the tables](planned-trees.md)). A machine that asks late ends it, so askers that trickle in pay for that, and a paused or cut-off coordinator costs it 2 s.
-   Make no plan while askers still arrive, and demote one slow machine or rack in place of ending the plan.
+1. 3,000 real daemons take 1.24 to 1.38 times the floor at the median. [The fourth table](where-the-time-goes.md#the-fourth-table-b7b3db12-and-d780c6ca-in-turn) says what stands in the way.
+2. Without a plan, a rack never takes a release from outside while its own holder has it, however busy that is: over 64 s on a floor of 21. It should stop counting on that holder once it falls behind the other racks.
+3. With several slow uplinks a plan is up to 27% slower than the mesh ([the edge of a plan](the-edge-of-a-plan.md)). After such a plan had ended, the other racks once ran a quarter slower than a pure mesh, perhaps behind an exporter that was not needed.
+4. In one simulated run, in which coordinators behind thin links resigned three times, an exporter idled for seconds at a time. That was not traced. With 550 files, ranking the lots at every request cost a holder about 40% more processor time.
 5. A coordinator of 400 on a link of 1.2 MB/s gets nothing itself until it steps down, 40 s or more into the release. That was so before the trees too.
 
 ## Steps

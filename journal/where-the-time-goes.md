@@ -169,3 +169,36 @@ how many uploads fill such a link? Forty machines can answer that: enough racks 
 
 Forty machines could not show what only the full size has: reports that are three seconds apart, a mesh of 249 owners, group leaders, and the slowest of 250 machines. Do the owners hold there, with and without frozen racks, and who is last?
 A build that logs each piece which crosses a rack's link runs first. The finished build and b7b3db12 then run in turn on one set of machines.
+
+Two requests, for 250 and 160 machines, found none free. On 100, with an earlier build and one run each, the median and the worst were 35.1 and 39.2 s for b7b3db12, and 30.1 and 33.6 s with owners. Three frozen racks made that 35.4 and 36.8, for [a cause that was then mended](an-owner-for-a-thin-link.md).
+
+## The fourth table: b7b3db12 and d780c6ca in turn
+
+3,000 daemons on 250 machines, by the same method, with a limit of 25.2 s. The runs are in their order. No byte was wrong. The records of four machines, among them the holder's and the coordinators', were too large to fetch, so their pulls are left out.
+
+| 50% / 90% / the last | New | Old | New, six racks frozen | New | Old | New | Old |
+|---|---|---|---|---|---|---|---|
+| **Median; worst, over the limit** | **1.38; 1.56** | 1.37; 1.86 | **1.39; 1.63** | **1.24; 1.85** | 1.47; 1.65 | **1.26; 1.51** | 1.47; 1.73 |
+| Files listed | 0.6 / 0.7 / 0.9 | 0.8 / 0.9 / 1.1 | 0.8 / 0.8 / 0.9 | 0.7 / 0.7 / 0.9 | 0.7 / 0.8 / 1.1 | 0.9 / 0.9 / 1.1 | 1.0 / 1.2 / 1.5 |
+| A rack's link is half full | 1.4 / 1.6 / 2.0 | 1.5 / 1.7 / 2.4 | 1.6 / 1.8 / 2.0 | 1.4 / 1.6 / 1.9 | 1.2 / 1.4 / 2.0 | 1.7 / 1.9 / 2.3 | 1.7 / 2.3 / 2.4 |
+| Half of the bytes | 20.5 / 20.5 / 23.0 | 18.5 / 19.5 / 24.0 | 20.0 / 20.0 / 21.8 | 17.0 / 17.5 / 24.1 | 18.5 / 20.0 / 24.0 | 17.3 / 18.3 / 22.0 | 18.5 / 19.8 / 24.5 |
+| Verified | 34.8 / 35.9 / 39.1 | 34.4 / 35.1 / 46.9 | 35.0 / 35.9 / 41.1 | 31.3 / 32.5 / 46.5 | 36.9 / 37.2 / 41.4 | 31.7 / 33.2 / 38.1 | 36.9 / 37.2 / 43.6 |
+| *Until 90% had finished:* link receiving | 75% | 77% | 75% | 82% | 73% | 81% | 72% |
+| computing, with the link idle | 3% | 2% | 2% | 2% | 2% | 2% | 2% |
+| waiting for the listing or a first piece | 4% | 3% | 3% | 4% | 3% | 5% | 4% |
+| waiting for more pieces | 19% | 17% | 20% | 12% | 23% | 12% | 21% |
+| Cores in use: all; the last five | 57%; 86% | 58%; 85% | 51%; 65% | 52%; 91% | 51%; 92% | 52%; 91% | 55%; 87% |
+| Copies into a rack: median, most | 1.04, 1.18 | 1.06, 1.12 | 1.04, 1.17 | 1.03, 1.29 | 1.07, 1.10 | 1.03, 1.17 | 1.07, 1.13 |
+| Bytes lost | 9% | 15% | 9% | 10% | 16% | 10% | 16% |
+
+**The targets of 1.2 and 1.5, with a tenth of the time spent waiting, are missed.** Two runs of three gained 5 s at the median, and the first gained nothing. The old build is also far better on these machines than the 1.75 of the third table.
+The frozen racks cost 3.3 to 3.7 s against the two good runs, and nothing against the other.
+
+What stands in the way:
+
+- **Slow machines set the worst.** In every healthy run the last pulls are of one machine whose cores were 85 to 92% busy, and two machines were last in six of the seven runs. Only less work for each byte would help, which is the data path's matter.
+- **The start costs 1.5 s**: 0.7 s for the listing, and as much again until links fill from one holder. That is 0.06 of the limit.
+- **TCP gets about 92% of these links**, which is 0.09.
+- **The mesh is 100 pieces deep** by the end, on 100 machines, which is 0.07. Fewer uploads at once would make it shallower, but leave the links idle.
+- **In the first run all racks received 11.5 MB/s for 17 s, and 14 afterwards.** On 100 machines such a phase ended when the holder's rack was complete, and its cores fell from 95% to 14%. So the exporter probably lacks processor time while its eleven mates race on the same four cores.
+  The holder's record of this run was not fetched. Real racks share no cores, so I did not slow the mates for it.

@@ -105,3 +105,23 @@ func TestARepeatOfNothingEndsTheTrunk(t *testing.T) {
 		t.Errorf("closed: %v, and the item is %+v", link.Closed, bundle.Items[0])
 	}
 }
+
+func TestBundlesOfUnknownMessagesAreAcknowledged(t *testing.T) {
+	const unknownFrame = 199
+	item := make([]byte, 1+wire.HeaderLength)
+	item[0] = 1 // the channel
+	wire.PutHeader(item[1:], unknownFrame, 0)
+	far, back := newTrunk()
+	const bundles = 4
+	for range bundles {
+		var bundle wire.Bundle
+		if err := bundle.Items.UnmarshalBinary(item); err != nil {
+			t.Fatal(err)
+		}
+		far.Take(&bundle)
+	}
+	far.Flush()
+	if sent := wiretest.Take[wire.Bundle](back); len(sent) != 1 || sent[0].Taken != bundles {
+		t.Errorf("%d bundles were answered with %+v", bundles, sent)
+	}
+}
