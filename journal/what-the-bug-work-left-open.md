@@ -8,7 +8,6 @@ Independent tests of b7b3db12 found 27 bugs beyond the known ones. Tests of the 
 |---|---|
 | Streams may be slower | They were slower than b7b3db12 in 8 of 9 pairs, with about 25% more of the daemon's CPU, on 32 cores with a load of over 100. `update.tensors` and `apply` of column slices take two to four times as long, since they copy. |
 | Small files still come twice after some faults | [A failed seal](bugs/a-failed-seal-freed-a-packs-files.md) was one cause. A run with power cuts once fetched 25 files twice, and did not repeat. |
-| A link with a short queue | It failed leases once, while it still brought bytes. Nobody has tried to repeat that. |
 | The simulation | It moves no queue within a call, and draws no shares, streams or aliases. |
 | Loosened tests | Those of weak uplinks and of late runs still have the limits that protocol 5 gave them. |
 | Packed pulls behind a paused member | They wait 63 s, as other files do, if the fetching coordinator restarts meanwhile. It was 5 s. |
