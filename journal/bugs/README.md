@@ -132,6 +132,7 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [An exporter crashed on a file that it had yet to open](an-exporter-crashes-on-a-file-that-is-opening.md)
 - [A hub with slow connections was taken for a thin link](a-narrow-hub-looked-like-a-thin-link.md)
 - [A link with a short queue failed leases while it brought bytes](a-short-queue-failed-leases.md)
+- [Messages of an unknown kind stopped a trunk for good](unknown-messages-stop-a-trunk.md)
 
 ## Found after 0.2.0
 
