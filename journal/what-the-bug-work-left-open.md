@@ -8,7 +8,6 @@ Independent tests of b7b3db12 found 27 bugs beyond the known ones. Tests of the 
 |---|---|
 | Streams may be slower | They were slower than b7b3db12 in 8 of 9 pairs, with about 25% more of the daemon's CPU, on 32 cores with a load of over 100. `update.tensors` and `apply` of column slices take two to four times as long, since they copy. |
 | Small files still come twice after some faults | [A failed seal](bugs/a-failed-seal-freed-a-packs-files.md) was one cause. A run with power cuts once fetched 25 files twice, and did not repeat. |
-| A link with a short queue | It failed leases once, while it still brought bytes. Nobody has tried to repeat that. |
 | The simulation | It moves no queue within a call, and draws no shares, streams or aliases. |
 | Loosened tests | Those of weak uplinks and of late runs still have the limits that protocol 5 gave them. |
 | Packed pulls behind a paused member | They wait 63 s, as other files do, if the fetching coordinator restarts meanwhile. It was 5 s. |
@@ -18,6 +17,8 @@ Independent tests of b7b3db12 found 27 bugs beyond the known ones. Tests of the 
 | Unfinished files | A safetensors writer that rests for seconds can give exit 8 in place of a wait. |
 | Engines | No GPU, quantized model or engine on several ranks has been run. |
 | Access | S3's proof still accepts a `HEAD`, and so does [the hub's in two cases](bugs/a-mirrors-head-counted-as-access.md). |
+| A small release behind a big one | `TestASmallReleaseIsNotStuckBehindABigOne` failed once, at a load of about 200: the small file came after 54 MB of the big one, where 32 MiB are allowed. A stalled node may overrate the link, and get long leases. Not traced. |
+| The origin bound with `rm` | Two random runs that removed a release in mid-download were flagged, one of them on b7b3db12. Not traced. |
 | A stream's pages | A caller that punches a hole between the check and the write charges the daemon for that write. |
 
 The tests of real daemons ran whole only a few times, so rare failures may remain.
