@@ -133,6 +133,8 @@ Each describes the code as it was. [The journal](../README.md) has the decisions
 - [A hub with slow connections was taken for a thin link](a-narrow-hub-looked-like-a-thin-link.md)
 - [A link with a short queue failed leases while it brought bytes](a-short-queue-failed-leases.md)
 - [Messages of an unknown kind stopped a trunk for good](unknown-messages-stop-a-trunk.md)
+- [A new frame silenced older leaders](a-new-frame-silenced-older-leaders.md)
+- [A pause outlived its coordinator](a-pause-outlived-its-coordinator.md)
 
 ## Found after 0.2.0
 
